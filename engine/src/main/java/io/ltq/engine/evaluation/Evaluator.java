@@ -2,6 +2,7 @@ package io.ltq.engine.evaluation;
 
 import io.ltq.api.LtqException;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,18 @@ public interface Evaluator {
 
     /** Adds a triple of a declared document in amortized constant time. Repeated and irrelevant triples are allowed. */
     void addTriple(int subject, int predicate, int object, int documentIndex);
+
+    /**
+     * Returns whether a triple with {@code predicate} may be withheld until the subject loader is called with its subject.
+     * Once true, it stays true.
+     */
+    boolean isDeferrable(int predicate);
+
+    /**
+     * Sets the function that {@link #runSlice} calls, perhaps repeatedly, with each subject whose triples it needs from
+     * then on. {@code loader} must {@linkplain #addTriple add} the withheld ones, and returns the steps that it took.
+     */
+    void setSubjectLoader(IntUnaryOperator loader);
 
     /**
      * Does about {@code stepBudget} steps of pending work, a step being one index probe or one solution.

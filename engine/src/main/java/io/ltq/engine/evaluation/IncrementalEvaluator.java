@@ -10,6 +10,7 @@ import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import io.ltq.engine.rdf.TermDictionary;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.apache.jena.shared.PrefixMapping;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,16 @@ final class IncrementalEvaluator implements Evaluator {
     @Override
     public void addTriple(int subject, int predicate, int object, int documentIndex) {
         dataset.addTriple(subject, predicate, object, documentIndex);
+    }
+
+    @Override
+    public boolean isDeferrable(int predicate) {
+        return dataset.isDeferrable(predicate);
+    }
+
+    @Override
+    public void setSubjectLoader(IntUnaryOperator loader) {
+        dataset.setSubjectLoader(loader);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.ltq.engine.rdf;
 
 import static io.ltq.engine.rdf.ByteSearch.readLong;
 
-import io.ltq.engine.storage.IntRecords;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -18,58 +17,69 @@ public final class ByteStringTable {
     public static final int ABSENT = 0;
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
-    private static final int MAX_CHUNK_BYTES = 1 << 17;
-
-    // The fields of an entry.
-    private static final int CHUNK_INDEX = 0;
-    private static final int OFFSET = 1;
-    private static final int LENGTH = 2;
-    private static final int FIELD_COUNT = 3;
+    private static final int MAX_CHUNK_BYTES = StringLocations.MAX_OFFSET;
 
     // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
     private static final long HASH_KEY = ThreadLocalRandom.current().nextLong();
 
     private final Prefetcher prefetcher = new Prefetcher();
-    private final IntRecords entries = new IntRecords(FIELD_COUNT);
+    private final StringLocations locations = new StringLocations();
     private long[] slots = new long[64];
 
     private byte[][] chunks = {new byte[FIRST_CHUNK_BYTES]};
+    private int usedSlotCount;
     private int chunkIndex;
     private int chunkOffset;
     private long totalChunkBytes = FIRST_CHUNK_BYTES;
 
     public ByteStringTable() {
         // Reserves the id ABSENT.
-        entries.addRecord();
+        locations.addLocation(0, 0, 0);
     }
 
     /** Returns the id of the given bytes, adding a copy of them if they are new. */
     public int internBytes(byte[] bytes, int offset, int length) {
-        return internBytes(hashBytes(bytes, offset, length), bytes, offset, length);
+        return internWithStem(hashBytes(bytes, offset, length), bytes, offset, length, length);
     }
 
-    /** Interns bytes whose {@link #hashBytes} is {@code hash}. */
-    int internBytes(int hash, byte[] bytes, int offset, int length) {
-        int slotIndex = findSlot(hash, bytes, offset, length);
-        if (slots[slotIndex] != 0) {
-            return (int) slots[slotIndex];
+    /**
+     * Interns a string together with its stem, the first {@code stemLength} bytes, whose {@link #hashBytes} is {@code
+     * stemHash}. Returns the id of the whole string. A new stem and its first extension share their bytes and one hash
+     * slot, and have consecutive ids. The caller must derive {@code stemLength}, which is positive unless it is {@code
+     * length}, from the bytes alone, and use the same stem in {@link #findWithStem}.
+     */
+    int internWithStem(int stemHash, byte[] bytes, int offset, int stemLength, int length) {
+        int slotIndex = findSlot(stemHash, bytes, offset, stemLength);
+        int stem = (int) slots[slotIndex];
+        if (stem != ABSENT) {
+            if (stemLength == length) {
+                return stem;
+            }
+            return isFirstExtension(stem, bytes, offset, length) ? stem + 1 : internBytes(bytes, offset, length);
         }
-        if (length > chunks[chunkIndex].length - chunkOffset) {
+        if (length > chunks[chunkIndex].length - chunkOffset || chunkOffset > MAX_CHUNK_BYTES) {
             addChunk(length);
         }
-        System.arraycopy(bytes, offset, chunks[chunkIndex], chunkOffset, length);
+        int start = chunkOffset;
+        System.arraycopy(bytes, offset, chunks[chunkIndex], start, length);
         chunkOffset += length;
-        return fillSlot(slotIndex, hash, appendEntry(chunkIndex, chunkOffset - length, length));
+        stem = fillSlot(slotIndex, stemHash, locations.addLocation(chunkIndex, start, stemLength));
+        return stemLength == length ? stem : locations.addLocation(chunkIndex, start, length);
     }
 
-    /** Returns the id of the first {@code length} bytes of string {@code id}. If they are new, they are not copied. */
-    int internPrefix(int id, int length) {
-        int hash = hashBytes(getArray(id), getOffset(id), length);
-        int slotIndex = findSlot(hash, getArray(id), getOffset(id), length);
-        return slots[slotIndex] != 0
-                ? (int) slots[slotIndex]
-                : fillSlot(slotIndex, hash, appendEntry(entries.getField(id, CHUNK_INDEX), getOffset(id), length));
+    /** Returns the id of a string that {@link #internWithStem} has added, or {@link #ABSENT}. */
+    int findWithStem(byte[] bytes, int offset, int stemLength, int length) {
+        int stem = findBytes(bytes, offset, stemLength);
+        if (stem == ABSENT || stemLength == length) {
+            return stem;
+        }
+        return isFirstExtension(stem, bytes, offset, length) ? stem + 1 : findBytes(bytes, offset, length);
+    }
+
+    /** Returns whether string {@code id} was added together with its stem, which then is string {@code id - 1}. */
+    boolean followsStem(int id) {
+        return StringLocations.overlap(locations.getLocation(id - 1), locations.getLocation(id));
     }
 
     /** Returns the id of the given bytes, or {@link #ABSENT}. */
@@ -79,24 +89,24 @@ public final class ByteStringTable {
 
     /** Returns the array that holds string {@code id} at {@link #getOffset}. The caller must not modify it. */
     public byte[] getArray(int id) {
-        return chunks[entries.getField(id, CHUNK_INDEX)];
+        return chunks[StringLocations.getChunkIndex(locations.getLocation(id))];
     }
 
     public int getOffset(int id) {
-        return entries.getField(id, OFFSET);
+        return StringLocations.getOffset(locations.getLocation(id));
     }
 
     public int getLength(int id) {
-        return entries.getField(id, LENGTH);
+        return StringLocations.getLength(locations.getLocation(id));
     }
 
     /** Returns the number of strings, which is also the highest id. */
     public int getSize() {
-        return entries.getSize() - 1;
+        return locations.getSize() - 1;
     }
 
     public long getRetainedBytes() {
-        return totalChunkBytes + (long) slots.length * Long.BYTES + entries.getRetainedBytes();
+        return totalChunkBytes + (long) slots.length * Long.BYTES + locations.getRetainedBytes();
     }
 
     /** Prefetches the first slot of each of the first {@code count} hashes, and the string in it if the hash matches. */
@@ -128,24 +138,28 @@ public final class ByteStringTable {
     }
 
     private boolean hasBytes(int id, byte[] bytes, int offset, int length) {
-        int start = getOffset(id);
-        return Arrays.equals(getArray(id), start, start + getLength(id), bytes, offset, offset + length);
+        long location = locations.getLocation(id);
+        int start = StringLocations.getOffset(location);
+        return StringLocations.getLength(location) == length
+                && Arrays.equals(
+                        chunks[StringLocations.getChunkIndex(location)],
+                        start,
+                        start + length,
+                        bytes,
+                        offset,
+                        offset + length);
     }
 
     private int fillSlot(int slotIndex, int hash, int id) {
         slots[slotIndex] = ((long) hash << 32) | id;
-        if (getSize() * 3L > slots.length * 2L) {
+        if (++usedSlotCount * 3L > slots.length * 2L) {
             growSlots();
         }
         return id;
     }
 
-    private int appendEntry(int entryChunkIndex, int offset, int length) {
-        int id = entries.addRecord();
-        entries.setField(id, CHUNK_INDEX, entryChunkIndex);
-        entries.setField(id, OFFSET, offset);
-        entries.setField(id, LENGTH, length);
-        return id;
+    private boolean isFirstExtension(int stem, byte[] bytes, int offset, int length) {
+        return stem < getSize() && followsStem(stem + 1) && hasBytes(stem + 1, bytes, offset, length);
     }
 
     private void addChunk(int minimumBytes) {

@@ -2,17 +2,18 @@ package io.ltq.engine.rdf;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Parses bodies into the term ids of one dictionary. Reused for all of a query's documents, on the query's thread. */
 public final class DocumentParser {
     private final TermBatch terms;
     private final TermDictionary dictionary;
-    private final DocumentScanner scanner;
+    /** Created for the first body, since most queries receive only blocks. */
+    private @Nullable DocumentScanner scanner;
 
     public DocumentParser(TermDictionary dictionary, PredicateFilter filter) {
         this.dictionary = dictionary;
         terms = new TermBatch(dictionary, filter);
-        scanner = new DocumentScanner(terms);
     }
 
     /** Replaces the placeholders that the preceding calls of {@link #scanDocument} appended to {@code triples}. */
@@ -30,11 +31,21 @@ public final class DocumentParser {
      */
     public ParseResult scanDocument(
             SourceDocument document, JsonLdContexts contexts, ParseBudget budget, IntArrayList triples) {
+        if (scanner == null) {
+            scanner = new DocumentScanner(terms);
+        }
         return scanner.scanDocument(document, contexts, budget, triples);
     }
 
     /** Works like {@link #scanDocument} on a {@link TripleBlock} that was written for this parser's predicates. */
     public void scanBlock(int urlTerm, byte[] block, IntArrayList triples) {
-        TripleBlock.readTriples(block, dictionary.getArray(urlTerm), dictionary.getOffset(urlTerm), terms, triples);
+        int urlStart = dictionary.getOffset(urlTerm);
+        TripleBlock.readTriples(
+                block,
+                dictionary.getArray(urlTerm),
+                urlStart,
+                urlStart + dictionary.getLength(urlTerm),
+                terms,
+                triples);
     }
 }

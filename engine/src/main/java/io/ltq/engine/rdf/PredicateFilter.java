@@ -47,7 +47,7 @@ public final class PredicateFilter {
     }
 
     /** Returns the id of the predicate that has {@code number} in {@link #getPredicates}. */
-    int getTerm(int number) {
+    public int getTerm(int number) {
         return termsByNumber[number];
     }
 

@@ -14,6 +14,7 @@ final class TermBatch implements TermSink {
     private final PredicateFilter filter;
     private final TermBuffer pendingBytes = new TermBuffer();
     private final int[] pendingEnds = new int[MAX_PENDING_TERMS];
+    private final int[] pendingStemLengths = new int[MAX_PENDING_TERMS];
     private final int[] pendingHashes = new int[MAX_PENDING_TERMS];
     /** The id of placeholder {@code ~index}, for the terms that are no longer pending. */
     private final IntArrayList ids = new IntArrayList();
@@ -71,11 +72,13 @@ final class TermBatch implements TermSink {
         ByteStringTable table = dictionary.getTable();
         byte[] bytes = pendingBytes.getArray();
         for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
-            pendingHashes[index] = ByteStringTable.hashBytes(bytes, start, pendingEnds[index] - start);
+            pendingStemLengths[index] = TermDictionary.measureStem(bytes, start, pendingEnds[index] - start);
+            pendingHashes[index] = ByteStringTable.hashBytes(bytes, start, pendingStemLengths[index]);
         }
         table.prefetchEntries(pendingHashes, pendingCount);
         for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
-            ids.add(table.internBytes(pendingHashes[index], bytes, start, pendingEnds[index] - start));
+            ids.add(table.internWithStem(
+                    pendingHashes[index], bytes, start, pendingStemLengths[index], pendingEnds[index] - start));
         }
         pendingCount = 0;
         pendingBytes.truncateTo(0);

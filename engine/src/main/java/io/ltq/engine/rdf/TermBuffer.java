@@ -2,10 +2,15 @@ package io.ltq.engine.rdf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A stack of bytes on which the parser assembles terms, so that a term that is not interned costs no allocation. */
 public final class TermBuffer {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private byte[] bytes = new byte[256];
     private int size;
 
@@ -32,6 +37,13 @@ public final class TermBuffer {
     public void appendByte(int value) {
         reserveBytes(1);
         bytes[size++] = (byte) value;
+    }
+
+    /** Appends four bytes, big-endian. */
+    void appendInt(int value) {
+        reserveBytes(Integer.BYTES);
+        INTS.set(bytes, size, value);
+        size += Integer.BYTES;
     }
 
     public void appendBytes(byte[] source) {

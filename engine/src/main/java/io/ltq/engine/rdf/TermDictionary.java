@@ -32,17 +32,23 @@ public final class TermDictionary {
 
     /** Interns a term given in {@link TermEncoding}. */
     public int internEncoded(byte[] bytes, int offset, int length) {
-        return table.internBytes(bytes, offset, length);
+        int stemLength = measureStem(bytes, offset, length);
+        return table.internWithStem(
+                ByteStringTable.hashBytes(bytes, offset, stemLength), bytes, offset, stemLength, length);
     }
 
-    /** Interns the IRI that the first {@code length} bytes of the IRI {@code term} encode. */
-    public int internPrefix(int term, int length) {
-        return table.internPrefix(term, length);
+    /** Returns {@code term} without its fragment, if it has one. Both were interned together, so it rarely takes a lookup. */
+    public int removeFragment(int term) {
+        if (table.followsStem(term)) {
+            return term - 1;
+        }
+        int stemLength = measureStem(getArray(term), getOffset(term), getLength(term));
+        return stemLength == getLength(term) ? term : table.findBytes(getArray(term), getOffset(term), stemLength);
     }
 
     /** Returns the id of a term given in {@link TermEncoding}, or {@link #NONE}. */
     public int findEncoded(byte[] bytes, int offset, int length) {
-        return table.findBytes(bytes, offset, length);
+        return table.findWithStem(bytes, offset, measureStem(bytes, offset, length), length);
     }
 
     public boolean isIri(int term) {
@@ -96,6 +102,12 @@ public final class TermDictionary {
 
     ByteStringTable getTable() {
         return table;
+    }
+
+    /** Returns the length of an encoded IRI without its fragment, and {@code length} for any other term. */
+    static int measureStem(byte[] bytes, int offset, int length) {
+        boolean isIri = length > 0 && bytes[offset] != TermEncoding.LITERAL && bytes[offset] != TermEncoding.BLANK_NODE;
+        return isIri ? ByteSearch.findEither(bytes, offset + 1, offset + length, '#', '#') - offset : length;
     }
 
     private boolean hasMarker(int term, byte marker) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The triples of one document whose predicates are in a {@link PredicateSet}, in a form that needs no parsing. Nodes
@@ -13,7 +14,8 @@ import java.util.List;
  *
  * <pre>
  * 1 byte    role: SUBJECT, or the number of the predicate that links the last subject to this object
- * 1 byte    omission: below XSD_OMISSION, the number of leading bytes that the term shares with the document's URL;
+ * 1 byte    omission: below URL_OMISSION, the number of leading bytes that the term shares with the document's URL;
+ *           URL_OMISSION, that whole URL, at the start of the term;
  *           XSD_OMISSION + n, the XSD namespace before the last n bytes
  * 2 bytes   length of the rest, big-endian
  *           the rest of the term
@@ -25,37 +27,43 @@ public final class TripleBlock {
     static final int MAX_TERM_BYTES = 0xFFFF;
 
     private static final int HEADER_BYTES = 4;
+    private static final int URL_OMISSION = 231;
     private static final int XSD_OMISSION = 232;
     private static final int MAX_XSD_NAME_BYTES = 0xFF - XSD_OMISSION;
     private static final byte[] XSD_NAMESPACE = "http://www.w3.org/2001/XMLSchema#".getBytes(UTF_8);
 
     private TripleBlock() {}
 
-    /** Appends the term that {@code bytes} holds from {@code start} to {@code end}. */
-    static void appendTerm(int role, byte[] bytes, int start, int end, byte[] url, TermBuffer block) {
+    /** Appends the term that {@code bytes} holds from {@code start} to {@code end}. {@link #setRole} must follow. */
+    static void appendTerm(byte[] bytes, int start, int end, byte[] url, TermBuffer block) {
         int nameStart = findXsdName(bytes, start, end);
         if (nameStart >= 0) {
-            appendHeader(role, XSD_OMISSION + end - nameStart, end - start - XSD_NAMESPACE.length, block);
+            appendHeader(XSD_OMISSION + end - nameStart, end - start - XSD_NAMESPACE.length, block);
             block.appendRange(bytes, start, nameStart - XSD_NAMESPACE.length);
             block.appendRange(bytes, nameStart, end);
             return;
         }
-        int maxSharedLength = Math.min(url.length, XSD_OMISSION - 1);
-        int mismatchIndex = Arrays.mismatch(bytes, start, end, url, 0, maxSharedLength);
-        int sharedLength = mismatchIndex < 0 ? maxSharedLength : mismatchIndex;
-        appendHeader(role, sharedLength, end - start - sharedLength, block);
+        int mismatchIndex = Arrays.mismatch(bytes, start, end, url, 0, url.length);
+        boolean startsWithUrl = mismatchIndex < 0 || mismatchIndex == url.length;
+        int sharedLength = startsWithUrl ? url.length : Math.min(mismatchIndex, URL_OMISSION - 1);
+        appendHeader(startsWithUrl ? URL_OMISSION : sharedLength, end - start - sharedLength, block);
         block.appendRange(bytes, start + sharedLength, end);
+    }
+
+    static void setRole(byte[] block, int position, int role) {
+        block[position] = (byte) role;
     }
 
     /**
      * Appends the triples of {@code block} to {@code triples}, with placeholders of {@code terms} for subjects and
-     * objects. The document's URL starts at {@code urlStart} in {@code urlBytes}.
+     * objects. The document's URL is {@code urlBytes[urlStart, urlEnd)}.
      */
-    static void readTriples(byte[] block, byte[] urlBytes, int urlStart, TermBatch terms, IntArrayList triples) {
+    static void readTriples(
+            byte[] block, byte[] urlBytes, int urlStart, int urlEnd, TermBatch terms, IntArrayList triples) {
         int subject = TermDictionary.NONE;
         for (int position = 0; position < block.length; ) {
             int role = block[position] & 0xFF;
-            position = readTerm(block, position, urlBytes, urlStart, terms.beginTerm());
+            position = readTerm(block, position, urlBytes, urlStart, urlEnd, terms.beginTerm());
             if (role == SUBJECT) {
                 subject = terms.endTerm();
             } else {
@@ -79,7 +87,7 @@ public final class TripleBlock {
         for (int position = 0; position < block.length; ) {
             int role = block[position] & 0xFF;
             term.truncateTo(0);
-            position = readTerm(block, position, urlBytes, 0, term);
+            position = readTerm(block, position, urlBytes, 0, urlBytes.length, term);
             if (role == SUBJECT) {
                 isInSubject = Arrays.equals(term.getArray(), 0, term.getSize(), subject, 0, subject.length);
             } else if (isInSubject && role < Long.SIZE && (predicateMask >>> role & 1) != 0) {
@@ -89,13 +97,34 @@ public final class TripleBlock {
         return objects;
     }
 
+    /**
+     * Returns whether every subject of {@code block} is its document's URL, with or without a fragment, and {@code
+     * numberTest} accepts the number of every predicate.
+     */
+    public static boolean hasOnlyLocalSubjects(byte[] block, IntPredicate numberTest) {
+        for (int position = 0; position < block.length; ) {
+            int role = block[position] & 0xFF;
+            int length = readLength(block, position);
+            boolean isAccepted = role == SUBJECT
+                    ? (block[position + 1] & 0xFF) == URL_OMISSION
+                            && (length == 0 || block[position + HEADER_BYTES] == '#')
+                    : numberTest.test(role);
+            if (!isAccepted) {
+                return false;
+            }
+            position += HEADER_BYTES + length;
+        }
+        return true;
+    }
+
     /** Appends the term at {@code position} to {@code term}, and returns the position after it. */
-    private static int readTerm(byte[] block, int position, byte[] urlBytes, int urlStart, TermBuffer term) {
+    private static int readTerm(
+            byte[] block, int position, byte[] urlBytes, int urlStart, int urlEnd, TermBuffer term) {
         int omission = block[position + 1] & 0xFF;
         int start = position + HEADER_BYTES;
-        int end = start + (((block[position + 2] & 0xFF) << Byte.SIZE) | (block[position + 3] & 0xFF));
+        int end = start + readLength(block, position);
         if (omission < XSD_OMISSION) {
-            term.appendRange(urlBytes, urlStart, urlStart + omission);
+            term.appendRange(urlBytes, urlStart, omission == URL_OMISSION ? urlEnd : urlStart + omission);
             term.appendRange(block, start, end);
         } else {
             int nameStart = end - (omission - XSD_OMISSION);
@@ -106,11 +135,12 @@ public final class TripleBlock {
         return end;
     }
 
-    private static void appendHeader(int role, int omission, int length, TermBuffer block) {
-        block.appendByte(role);
-        block.appendByte(omission);
-        block.appendByte(length >>> Byte.SIZE);
-        block.appendByte(length);
+    private static int readLength(byte[] block, int position) {
+        return ((block[position + 2] & 0xFF) << Byte.SIZE) | (block[position + 3] & 0xFF);
+    }
+
+    private static void appendHeader(int omission, int length, TermBuffer block) {
+        block.appendInt((omission << Short.SIZE) | length);
     }
 
     /** Returns the index after the XSD namespace if the term is a literal that ends with a name in it, else -1. */

@@ -32,12 +32,17 @@ public final class TripleBlockWriter {
     private final JsonLdContexts contexts = JsonLdContexts.createWithoutRemoteContexts();
     private final TermBuffer block = new TermBuffer();
     private final TermBuffer termBytes = new TermBuffer();
-    /** Term {@code n} lies in {@code termBytes} between elements {@code n - 1} and {@code n}. */
+    /** Term {@code n} lies in {@code termBytes}, encoded for a block, between elements {@code n - 1} and {@code n}. */
     private final IntArrayList termBounds = IntArrayList.of(0);
 
     private final IntArrayList triples = new IntArrayList();
     private final DocumentScanner scanner = new DocumentScanner(new BlockSink());
     private PredicateSet predicates = PredicateSet.of(List.of());
+    private int totalTermBytes;
+
+    // The range of termBytes that follows the content of block. Terms are usually needed in the order of their numbers.
+    private int runStart;
+    private int runEnd;
 
     /**
      * Returns the block of the triples of {@code document} that have one of {@code keptPredicates}; it must not be
@@ -95,28 +100,43 @@ public final class TripleBlockWriter {
             scanner.clearPredicateCache();
         }
         termBytes.truncateTo(0);
+        totalTermBytes = 0;
         termBounds.size(1);
         triples.clear();
     }
 
     private byte @Nullable [] encodeTriples(int bodyLength) {
-        byte[] url = scanner.getEncodedUrl();
         int maxBlockBytes = Math.min(MAX_BLOCK_BYTES, MAX_GROWTH_FACTOR * bodyLength);
         block.truncateTo(0);
+        runStart = 0;
+        runEnd = 0;
         int subject = TermDictionary.NONE;
+        int[] terms = triples.elements();
         for (int index = 0; index < triples.size() && block.getSize() <= maxBlockBytes; index += 3) {
-            if (triples.getInt(index) != subject) {
-                subject = triples.getInt(index);
-                appendTerm(TripleBlock.SUBJECT, subject, url);
+            if (terms[index] != subject) {
+                subject = terms[index];
+                appendTerm(TripleBlock.SUBJECT, subject);
             }
-            appendTerm(triples.getInt(index + 1), triples.getInt(index + 2), url);
+            appendTerm(terms[index + 1], terms[index + 2]);
         }
-        return block.getSize() <= maxBlockBytes ? block.removeFrom(0) : null;
+        int length = block.getSize() + runEnd - runStart;
+        if (length > maxBlockBytes) {
+            return null;
+        }
+        byte[] bytes = new byte[length];
+        System.arraycopy(termBytes.getArray(), runStart, bytes, block.getSize(), runEnd - runStart);
+        System.arraycopy(block.getArray(), 0, bytes, 0, block.getSize());
+        return bytes;
     }
 
-    private void appendTerm(int role, int term, byte[] url) {
-        TripleBlock.appendTerm(
-                role, termBytes.getArray(), termBounds.getInt(term - 1), termBounds.getInt(term), url, block);
+    private void appendTerm(int role, int term) {
+        int start = termBounds.getInt(term - 1);
+        if (start != runEnd) {
+            block.appendRange(termBytes.getArray(), runStart, runEnd);
+            runStart = start;
+        }
+        runEnd = termBounds.getInt(term);
+        TripleBlock.setRole(termBytes.getArray(), start, role);
     }
 
     private final class BlockSink implements TermSink {
@@ -127,10 +147,11 @@ public final class TripleBlockWriter {
 
         @Override
         public int addTerm(byte[] bytes, int offset, int length) {
-            if (length > TripleBlock.MAX_TERM_BYTES || termBytes.getSize() > MAX_TOTAL_TERM_BYTES) {
+            if (length > TripleBlock.MAX_TERM_BYTES || totalTermBytes > MAX_TOTAL_TERM_BYTES) {
                 throw new ParseAbortedException(ParseResult.OVER_BUDGET);
             }
-            termBytes.appendRange(bytes, offset, offset + length);
+            totalTermBytes += length;
+            TripleBlock.appendTerm(bytes, offset, offset + length, scanner.getEncodedUrl(), termBytes);
             termBounds.add(termBytes.getSize());
             return termBounds.size() - 1;
         }

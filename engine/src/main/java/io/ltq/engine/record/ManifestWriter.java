@@ -5,7 +5,6 @@ import static io.ltq.engine.traversal.graph.DocumentOutcome.Read.SHA256_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Outcome;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentTable;
@@ -33,7 +32,6 @@ public final class ManifestWriter {
     private final TermDictionary dictionary;
     private final ByteWriter output = new ByteWriter();
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
-    private final Prefetcher prefetcher = new Prefetcher();
     private int nextIndex;
     private int previousUrlTerm = NONE;
     private int previousSupplierIndex = NO_SUPPLIER;
@@ -63,10 +61,10 @@ public final class ManifestWriter {
     }
 
     private void prefetchEntries() {
-        for (int index = nextIndex; index < Math.min(nextIndex + PREFETCH_COUNT, documents.getSize()); index++) {
-            Document document = documents.getDocument(index);
-            dictionary.prefetchTerm(document.getUrlTerm());
-            document.prefetchOutcome(prefetcher);
+        int endIndex = Math.min(nextIndex + PREFETCH_COUNT, documents.getSize());
+        documents.prefetchOutcomes(nextIndex, endIndex);
+        for (int index = nextIndex; index < endIndex; index++) {
+            dictionary.prefetchTerm(documents.getDocument(index).getUrlTerm());
         }
     }
 

@@ -13,12 +13,18 @@ import java.util.BitSet;
 final class RequestPrioritizer {
     private static final int URGENT_REQUEST_COUNT = 32;
     private static final int NEAR_SEED_LINK_COUNT = 2;
+    private static final int NO_TEST = -1;
 
     private final Evaluator evaluator;
     private final BitSet backgroundDocumentIndexes = new BitSet();
     private int requestCount;
     private int openBackgroundCount;
     private int evaluatedLinkCount;
+
+    // The last test since the evaluator was idle. Consecutive links mostly have the same source and predicate.
+    private int testedSource = NO_TEST;
+    private int testedPredicate;
+    private boolean isTestedLinkUnjoined;
 
     RequestPrioritizer(Evaluator evaluator) {
         this.evaluator = evaluator;
@@ -27,6 +33,7 @@ final class RequestPrioritizer {
     /** Records that the evaluator has processed the triples that link to the first {@code documentCount} documents. */
     void markLinksEvaluated(int documentCount) {
         evaluatedLinkCount = documentCount;
+        testedSource = NO_TEST;
     }
 
     FetchPriority choosePriority(Document document) {
@@ -65,7 +72,16 @@ final class RequestPrioritizer {
         }
         return backgroundDocumentIndexes.get(supplier.getIndex())
                 || (document.getIndex() < evaluatedLinkCount
-                        && evaluator.isUnjoined(document.getLinkSource(), document.getLinkPredicate()));
+                        && isUnjoined(document.getLinkSource(), document.getLinkPredicate()));
+    }
+
+    private boolean isUnjoined(int source, int predicate) {
+        if (source != testedSource || predicate != testedPredicate) {
+            testedSource = source;
+            testedPredicate = predicate;
+            isTestedLinkUnjoined = evaluator.isUnjoined(source, predicate);
+        }
+        return isTestedLinkUnjoined;
     }
 
     private static boolean isNearSeed(Document document) {

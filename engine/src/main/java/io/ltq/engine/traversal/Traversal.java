@@ -10,6 +10,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.traversal.demand.DemandExtractor;
 import io.ltq.engine.traversal.frontier.Frontier;
+import io.ltq.engine.traversal.graph.DeferredDocuments;
 import io.ltq.engine.traversal.graph.Derivations;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
@@ -42,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the query's thread.
  *
  * <p>Invariant: whenever {@link #hasWork} is false, the document table is the closure of the rule over the documents
- * read, and the evaluator has received exactly those documents. Stopping only ends the supply of responses, so the
+ * read, and the evaluator has received exactly those documents, apart from the triples that it lets {@link
+ * DeferredDocuments} withhold. Stopping only ends the supply of responses, so the
  * invariant also holds after a deadline, a cancel or a LIMIT.
  */
 public final class Traversal {
@@ -58,6 +60,9 @@ public final class Traversal {
     private final RequiredDocuments required;
     /** The extractor, if the rule holds back links. */
     private final @Nullable DemandExtractor demand;
+
+    /** Null with {@link #demand}, whose link queries read every triple on arrival. */
+    private final @Nullable DeferredDocuments deferred;
 
     private final DocumentLoader loader;
     private final RequestPrioritizer prioritizer;
@@ -103,10 +108,14 @@ public final class Traversal {
                 : new DemandExtractor(plan.rule(), dictionary, documents, plan.nowEpochMillis(), pinnedDocuments);
         extractor = demand != null ? demand : LinkExtractor.create(plan.rule().links(), dictionary, documents);
         required = new RequiredDocuments(plan.rule().required(), dictionary, documents, requiredFirst::releaseDocument);
+        Set<TripleSelector> ruleSelectors = new LinkedHashSet<>(extractor.getSelectors());
+        ruleSelectors.addAll(required.getSelectors());
         Set<TripleSelector> selectors = new LinkedHashSet<>(evaluator.getSelectors());
-        selectors.addAll(extractor.getSelectors());
-        selectors.addAll(required.getSelectors());
+        selectors.addAll(ruleSelectors);
         TripleProjection projection = new TripleProjection(dictionary, selectors);
+        deferred = demand != null
+                ? null
+                : new DeferredDocuments(dictionary, documents, evaluator, projection.getFilter(), ruleSelectors);
         loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, new RequestCloser());
     }
 
@@ -256,7 +265,12 @@ public final class Traversal {
     public void pinDocument(int documentIndex, Consumer<PinnedDocument> sink) {
         Document document = documents.getDocument(documentIndex);
         frontier.recordYield(document);
-        Derivations.pinDerivation(documents, document, sink);
+        Derivations.pinDerivation(documents, document, pinned -> {
+            if (deferred != null) {
+                deferred.decodeDocument(pinned);
+            }
+            sink.accept(Derivations.copyDocument(pinned));
+        });
     }
 
     /** Returns the indexes of the required documents once the evaluator has them all, and null until then. */
@@ -319,7 +333,10 @@ public final class Traversal {
 
     /** Returns the part of {@link #getRetainedBytes} that lasts until the query ends. */
     public long getDocumentBytes() {
-        return documents.getRetainedBytes() + extractor.getRetainedBytes() + required.getRetainedBytes();
+        return documents.getRetainedBytes()
+                + extractor.getRetainedBytes()
+                + required.getRetainedBytes()
+                + (deferred == null ? 0 : deferred.getRetainedBytes());
     }
 
     /** Sets the expansion permit, if any, to the size that the query is expected to reach. Requires that it has no work. */
@@ -418,6 +435,10 @@ public final class Traversal {
 
     private void settleDocument(Document document, DocumentOutcome outcome, int[] triples) {
         documents.settleDocument(document, outcome, triples);
+        publishOutcome(document, outcome);
+    }
+
+    private void publishOutcome(Document document, DocumentOutcome outcome) {
         required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);
         if (outcome instanceof DocumentOutcome.Read) {
@@ -437,13 +458,28 @@ public final class Traversal {
         }
 
         @Override
+        public boolean tryDeferDocument(int documentIndex, DocumentOutcome.Read outcome, byte[] block) {
+            Document document = documents.getDocument(documentIndex);
+            if (deferred == null || !deferred.tryDefer(document, outcome, block)) {
+                return false;
+            }
+            closeRequest(document, outcome);
+            publishOutcome(document, outcome);
+            return true;
+        }
+
+        @Override
         public void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples) {
             Document document = documents.getDocument(documentIndex);
-            frontier.closeRequest(document, outcome.kind());
-            prioritizer.closeRequest(document);
+            closeRequest(document, outcome);
             if (!documents.getRedirects().deferRedirect(document, outcome)) {
                 settleDocument(document, outcome, triples);
             }
+        }
+
+        private void closeRequest(Document document, DocumentOutcome outcome) {
+            frontier.closeRequest(document, outcome.kind());
+            prioritizer.closeRequest(document);
         }
     }
 }

@@ -7,7 +7,10 @@ import io.ltq.engine.evaluation.plan.ProbeOrder;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,6 +36,9 @@ final class EvaluationDriver {
     private final List<String> documentUrls = new ArrayList<>();
     private final List<LoggedRow> log = new ArrayList<>();
     private final List<List<Node>> rows = new ArrayList<>();
+    private final Map<Integer, List<int[]>> withheldTriplesBySubject = new HashMap<>();
+    private final Set<Integer> requestedSubjects = new HashSet<>();
+    private boolean withholdsTriples;
 
     EvaluationDriver(QueryPlan plan, ProbeOrder probeOrder) {
         evaluator = plan.createEvaluator(dictionary, NOW_EPOCH_MILLIS, this::acceptRow, probeOrder);
@@ -54,6 +60,19 @@ final class EvaluationDriver {
         return evaluator;
     }
 
+    /** From now on, adds each deferrable triple only when the evaluator asks for its subject. */
+    EvaluationDriver withholdTriples() {
+        withholdsTriples = true;
+        evaluator.setSubjectLoader(subject -> {
+            List<int[]> triples = requestedSubjects.add(subject)
+                    ? withheldTriplesBySubject.getOrDefault(subject, List.of())
+                    : List.of();
+            triples.forEach(triple -> evaluator.addTriple(subject, triple[0], triple[1], triple[2]));
+            return triples.size();
+        });
+        return this;
+    }
+
     /** Continues the stream of {@code predecessor}, as after its crash. */
     EvaluationDriver restoreRowsOf(EvaluationDriver predecessor) {
         predecessor.log.forEach(row -> evaluator.restoreRow(internRow(row.terms()), internRow(row.sortKey())));
@@ -69,7 +88,13 @@ final class EvaluationDriver {
         evaluator.addDocument(index, dictionary.internIri(url));
         for (Triple triple : triples) {
             int[] terms = internRow(TriplePattern.listNodes(triple));
-            evaluator.addTriple(terms[0], terms[1], terms[2], index);
+            if (withholdsTriples && !requestedSubjects.contains(terms[0]) && evaluator.isDeferrable(terms[1])) {
+                withheldTriplesBySubject
+                        .computeIfAbsent(terms[0], unused -> new ArrayList<>())
+                        .add(new int[] {terms[1], terms[2], index});
+            } else {
+                evaluator.addTriple(terms[0], terms[1], terms[2], index);
+            }
         }
     }
 

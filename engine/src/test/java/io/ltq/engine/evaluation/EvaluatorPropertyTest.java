@@ -32,19 +32,26 @@ class EvaluatorPropertyTest {
 
     @Test
     void agreesWithArq() {
-        checkScenarios(RandomQueries::generateQuery, RandomQueries::generateDocuments);
+        checkScenarios(RandomQueries::generateQuery, RandomQueries::generateDocuments, false);
     }
 
     @Test
     void agreesWithArqOnExistsWithInequality() {
-        checkScenarios(RandomQueries::generateInequalityQuery, RandomQueries::generateComparableDocuments);
+        checkScenarios(RandomQueries::generateInequalityQuery, RandomQueries::generateComparableDocuments, false);
+    }
+
+    @Test
+    void agreesWithArqWhenDeferrableTriplesAreWithheld() {
+        checkScenarios(RandomQueries::generateLeafQuery, RandomQueries::generateLeafDocuments, true);
     }
 
     private static void checkScenarios(
             Function<RandomQueries, String> queryFactory,
-            Function<RandomQueries, Map<String, List<Triple>>> documentFactory) {
+            Function<RandomQueries, Map<String, List<Triple>>> documentFactory,
+            boolean withholdsTriples) {
         Assertions.assertAll(IntStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-                .mapToObj(seed -> () -> new Scenario(seed, queryFactory, documentFactory).checkAllProperties()));
+                .mapToObj(seed -> () ->
+                        new Scenario(seed, queryFactory, documentFactory, withholdsTriples).checkAllProperties()));
     }
 
     private static final class Scenario {
@@ -53,11 +60,14 @@ class EvaluatorPropertyTest {
         private final String description;
         private final QueryPlan plan;
         private final ArqOracle oracle;
+        private final boolean withholdsTriples;
 
         Scenario(
                 int seed,
                 Function<RandomQueries, String> queryFactory,
-                Function<RandomQueries, Map<String, List<Triple>>> documentFactory) {
+                Function<RandomQueries, Map<String, List<Triple>>> documentFactory,
+                boolean withholdsTriples) {
+            this.withholdsTriples = withholdsTriples;
             random = new Random(new SplittableRandom(seed).nextLong());
             RandomQueries generator = new RandomQueries(random);
             String query = queryFactory.apply(generator);
@@ -86,7 +96,9 @@ class EvaluatorPropertyTest {
         }
 
         private EvaluationDriver startExecutor() {
-            return new EvaluationDriver(plan, random.nextInt(5) == 0 ? ProbeOrder.FIXED : ProbeOrder.ADAPTIVE);
+            EvaluationDriver driver =
+                    new EvaluationDriver(plan, random.nextInt(5) == 0 ? ProbeOrder.FIXED : ProbeOrder.ADAPTIVE);
+            return withholdsTriples ? driver.withholdTriples() : driver;
         }
 
         /** Returns the pinned documents and then some of the others: a successor may find the rest gone. */

@@ -46,6 +46,12 @@ final class RandomQueries {
         return fillDocuments(() -> chooseNode() + chooseText(" :p " + chooseNode(), " :q " + chooseText(terms)) + " .");
     }
 
+    /** Generates the documents for {@link #generateLeafQuery}, in which {@code :s} and {@code :t} are frequent. */
+    Map<String, List<Triple>> generateLeafDocuments() {
+        return fillDocuments(() -> chooseNode() + " " + chooseText(choosePredicate(), choosePredicate(), ":s", ":t")
+                + " " + chooseTerm() + " .");
+    }
+
     private Map<String, List<Triple>> fillDocuments(Supplier<String> tripleGenerator) {
         Map<String, List<Triple>> documents = new LinkedHashMap<>();
         for (int index = 2 + random.nextInt(5); index >= 0; index--) {
@@ -57,6 +63,27 @@ final class RandomQueries {
 
     String generateQuery() {
         return EvaluationDriver.PREFIXES + generateSelect(2);
+    }
+
+    /** Generates a random group with patterns that share only their subject, and whose predicates occur nowhere else. */
+    String generateLeafQuery() {
+        String leaves = chooseText(
+                "?b :s ?x .", "?b :s ?x ; :t ?y .", "?b :s :n0 ; :t ?y .", "?b :s ?b .", "?b :s ?x . ?a :t ?y .");
+        String link = chooseText(
+                "?a :p ?b .",
+                "?a :p+ ?b .",
+                "?a :p ?b ; :q ?c .",
+                "?a :p ?b . ?b :q ?c . :n0 :r ?c .",
+                "{ ?a :p ?b } UNION { ?b :q ?a }");
+        String group = chooseText(
+                        "%s %s %s",
+                        "%s OPTIONAL { %s %s }",
+                        "%s OPTIONAL { ?a :q ?d } OPTIONAL { %s %s }",
+                        "%s MINUS { %s %s }",
+                        "%s FILTER EXISTS { %s %s }",
+                        "%s %s FILTER NOT EXISTS { %s }")
+                .formatted(generateGroup(random.nextInt(2)), link, leaves);
+        return EvaluationDriver.PREFIXES + "SELECT ?a ?b ?c ?x ?y { " + group + " }";
     }
 
     /** Generates an EXISTS with an inequality, in forms that an extremum decides and in similar ones that it does not. */

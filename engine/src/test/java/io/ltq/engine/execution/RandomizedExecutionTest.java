@@ -10,7 +10,8 @@ import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -18,13 +19,13 @@ import org.junit.jupiter.api.Test;
 class RandomizedExecutionTest {
     @Test
     void matchesOraclesWithoutCrash() {
-        runSeeds(0, 600, RandomizedExecutionTest::verifyWithoutCrash);
+        runSeeds(0, 600, RandomScenario::new, RandomizedExecutionTest::verifyWithoutCrash);
     }
 
     @Test
     void matchesOraclesAfterCancel() {
-        runSeeds(1_000, 200, seed -> {
-            RandomScenario scenario = new RandomScenario(seed);
+        runSeeds(1_000, 200, RandomScenario::new, (seed, scenarios) -> {
+            RandomScenario scenario = scenarios.apply(seed);
             Simulation simulation = scenario.getSimulation();
             QueryHandle query = simulation.startQuery(scenario.getRequest(), simulation.createLog());
             simulation.getScheduler().advanceMillis(seed % 80);
@@ -35,31 +36,41 @@ class RandomizedExecutionTest {
 
     @Test
     void matchesOraclesAfterCrashesAtEveryLogPosition() {
-        runSeeds(2_000, 80, RandomizedExecutionTest::verifyEveryCrashPosition);
+        runSeeds(2_000, 80, RandomScenario::new, RandomizedExecutionTest::verifyEveryCrashPosition);
+    }
+
+    @Test
+    void matchesOraclesWithDeferredDocuments() {
+        runSeeds(0, 400, RandomScenario::withLeafDocuments, RandomizedExecutionTest::verifyWithoutCrash);
+        runSeeds(400, 30, RandomScenario::withLeafDocuments, RandomizedExecutionTest::verifyEveryCrashPosition);
     }
 
     @Test
     @Tag("slow")
     void matchesOraclesAfterCrashesForManySeeds() {
-        runSeeds(10_000, 2_000, RandomizedExecutionTest::verifyEveryCrashPosition);
+        runSeeds(10_000, 2_000, RandomScenario::new, RandomizedExecutionTest::verifyEveryCrashPosition);
     }
 
-    private static void runSeeds(int firstSeed, int seedCount, IntConsumer test) {
+    private static void runSeeds(
+            int firstSeed,
+            int seedCount,
+            IntFunction<RandomScenario> scenarios,
+            BiConsumer<Integer, IntFunction<RandomScenario>> test) {
         for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
             try {
-                test.accept(seed);
+                test.accept(seed, scenarios);
             } catch (RuntimeException | AssertionError e) {
                 throw new AssertionError(
                         "seed " + seed + ", "
-                                + new RandomScenario(seed).getRequest().build(),
+                                + scenarios.apply(seed).getRequest().build(),
                         e);
             }
         }
     }
 
     /** Returns the number of records that the run appends. */
-    private static int verifyWithoutCrash(int seed) {
-        RandomScenario scenario = new RandomScenario(seed);
+    private static int verifyWithoutCrash(int seed, IntFunction<RandomScenario> scenarios) {
+        RandomScenario scenario = scenarios.apply(seed);
         Simulation simulation = scenario.getSimulation();
         SimulatedLog log = simulation.createLog();
         verifyLogEqualsHandle(log, simulation.finishQuery(simulation.startQuery(scenario.getRequest(), log)));
@@ -67,18 +78,19 @@ class RandomizedExecutionTest {
     }
 
     /** A crash position is twice the index of the failing append, plus one if that record is durable nonetheless. */
-    private static void verifyEveryCrashPosition(int seed) {
-        int positionCount = 2 * verifyWithoutCrash(seed);
+    private static void verifyEveryCrashPosition(int seed, IntFunction<RandomScenario> scenarios) {
+        int positionCount = 2 * verifyWithoutCrash(seed, scenarios);
         Random random = new Random(seed);
         for (int position = 1; position < positionCount; position++) {
-            verifyWithCrashes(seed, position);
-            verifyWithCrashes(seed, position, random.nextInt(positionCount));
-            verifyWithCrashes(seed, random.nextInt(1, positionCount), position, random.nextInt(positionCount));
+            verifyWithCrashes(seed, scenarios, position);
+            verifyWithCrashes(seed, scenarios, position, random.nextInt(positionCount));
+            verifyWithCrashes(
+                    seed, scenarios, random.nextInt(1, positionCount), position, random.nextInt(positionCount));
         }
     }
 
-    private static void verifyWithCrashes(int seed, int... crashPositions) {
-        RandomScenario scenario = new RandomScenario(seed);
+    private static void verifyWithCrashes(int seed, IntFunction<RandomScenario> scenarios, int... crashPositions) {
+        RandomScenario scenario = scenarios.apply(seed);
         Simulation simulation = scenario.getSimulation();
         QueryEngine engine = simulation.getEngine();
         SimulatedLog log = simulation.createLog();

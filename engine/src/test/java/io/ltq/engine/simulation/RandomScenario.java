@@ -53,9 +53,17 @@ public final class RandomScenario {
             "select ?v ?w { <d0> P ?a . ?a :value ?v ; P ?b . ?b :value ?w } order by desc(?v) ?w limit 2",
             "ask { <d0> P ?a . ?a P ?b . ?b :value 4 }");
 
+    private static final List<String> LEAF_QUERIES = List.of(
+            "select * { <d0> :p ?a . ?a :q ?b . ?b :value ?v }",
+            "select * { <d0> :p ?a . ?a :value ?v filter(?v > 4) optional { ?a :q ?b . ?b :r ?w } }",
+            "select * { <d0> :p ?a ; :r ?w . ?a :r ?w optional { ?a :q ?b . ?b :value ?v } }",
+            "select * { <d0> :p ?a ; :r ?w . ?a :r ?w ; :value ?u optional { ?a :q ?b . ?b :value ?v } } order by ?v",
+            "select * { <d0> :p ?a . ?a :r 1 filter not exists { ?a :q ?b . ?b :value ?v } }",
+            "select * { { <d0> :p ?a . ?a :r 1 optional { ?a :q ?b . ?b :value ?v } } union { graph ?g {} } }");
+
     private final Random random;
     private final Simulation simulation;
-    private final QueryRequest.Builder request;
+    private QueryRequest.Builder request;
 
     public RandomScenario(long seed) {
         random = new Random(new Random(seed).nextLong());
@@ -67,6 +75,19 @@ public final class RandomScenario {
                 .setReachability(generateRule())
                 .setMaxDocuments(random.nextInt(4) == 0 ? 2 + random.nextInt(8) : 100)
                 .setTimeoutMs(random.nextInt(4) == 0 ? 30 + random.nextInt(50) : 10_000);
+    }
+
+    /** Returns a scenario in which most documents have no link, and describe only their own terms. */
+    public static RandomScenario withLeafDocuments(long seed) {
+        RandomScenario scenario = new RandomScenario(seed);
+        scenario.simulation.getWeb().setGenerator(scenario::generateLeafResponse);
+        // A document often arrives between two that link to it, of which only the second matches.
+        scenario.simulation.getWeb().setDelayMillis(path -> scenario.random.nextInt(path.matches("d[1-4]") ? 400 : 10));
+        scenario.request = Simulation.createRequest(scenario.chooseElement(LEAF_QUERIES))
+                .setSeeds(List.of(SimulatedWeb.ORIGIN + "d0"))
+                .setReachability(Reachability.ofRule(scenario.chooseElement(
+                        List.of(Reachability.Rule.QUERY, Reachability.Rule.QUERY, Reachability.Rule.DEMAND))));
+        return scenario;
     }
 
     public Simulation getSimulation() {
@@ -124,6 +145,25 @@ public final class RandomScenario {
             case 4, 5, 6 -> SimulatedWeb.createRedirect("d" + random.nextInt(DOCUMENT_COUNT));
             default -> SimulatedWeb.createTurtle(generateTriples(path));
         };
+    }
+
+    /** The seed links to documents 1 to 4, and those to all others. Some subjects belong to another document. */
+    private FetchResult generateLeafResponse(String path) {
+        int number = Integer.parseInt(path.substring(1));
+        if (number > 0 && random.nextInt(15) == 0) {
+            return SimulatedWeb.createRedirect("d" + random.nextInt(DOCUMENT_COUNT));
+        }
+        StringBuilder turtle = new StringBuilder();
+        for (int count = number < 5 ? 16 : random.nextInt(4); count > 0; count--) {
+            String subject = random.nextInt(8) == 0
+                    ? generateTerm()
+                    : chooseElement(List.of("<%s>", "<%s>", "<%s#it>")).formatted(path);
+            String link = number == 0 ? ":p <d" + random.nextInt(1, 5) + ">" : ":q " + generateTerm();
+            String property =
+                    random.nextInt(number < 5 ? 2 : 6) > 0 ? ":value " + random.nextInt(9) : ":r " + random.nextInt(6);
+            turtle.append(subject + " " + (number < 5 && count % 2 == 0 ? link : property) + " .\n");
+        }
+        return SimulatedWeb.createTurtle(turtle);
     }
 
     /** One document in ten is padded to the size from which documents are indexed. */

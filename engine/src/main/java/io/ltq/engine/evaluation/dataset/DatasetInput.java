@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class DatasetInput {
     private int lastPredicate = NONE;
     private PatternTable[] lastPredicateTables = NO_TABLES;
 
+    private IntUnaryOperator subjectLoader = subject -> 0;
     private boolean needsUrls;
     private long matchCount;
 
@@ -65,6 +67,15 @@ public final class DatasetInput {
     /** Lets equal patterns share a table from now on. The reports about single patterns are then not exact. */
     public void shareTables() {
         sharedTables = new HashMap<>();
+    }
+
+    public boolean sharesTables() {
+        return sharedTables != null;
+    }
+
+    /** See {@link io.ltq.engine.evaluation.Evaluator#setSubjectLoader}. */
+    public void setSubjectLoader(IntUnaryOperator loader) {
+        subjectLoader = loader;
     }
 
     /** Makes later patterns match the values of {@code terms} where they have its keys. */
@@ -136,6 +147,27 @@ public final class DatasetInput {
         for (PatternTable table : anyPredicateTables) {
             matchCount += table.addTriple(subject, predicate, object, url, documentIndex, row) ? 1 : 0;
         }
+    }
+
+    /**
+     * Stops deferring the triples of {@code subject} in {@code table}, and returns the steps that loading them took.
+     * Requires no {@link PatternTable#hasTriplesToReplay}.
+     */
+    public int admitSubject(PatternTable table, int subject) {
+        int stepCount = subjectLoader.applyAsInt(subject);
+        table.admitSubject(subject);
+        return stepCount;
+    }
+
+    /** See {@link io.ltq.engine.evaluation.Evaluator#isDeferrable}. */
+    public boolean isDeferrable(int predicate) {
+        for (PatternTable table : tablesByPredicate.get(predicate)) {
+            // The first match must be seen, or the pattern would be reported as unmatched.
+            if (!table.isDeferring() || !table.hasMatch()) {
+                return false;
+            }
+        }
+        return anyPredicateTables.length == 0;
     }
 
     /** Returns whether {@code predicate} has patterns, and {@link PatternTable#isUnjoined} holds for all it matches. */

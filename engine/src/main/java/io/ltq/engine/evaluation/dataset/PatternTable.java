@@ -81,8 +81,12 @@ public final class PatternTable {
         return hasMatch;
     }
 
+    boolean isDeferring() {
+        return deferredTriples != null;
+    }
+
     /** Stops deferring the triples of {@code subject}. Requires no {@link #hasTriplesToReplay}. */
-    public void admitSubject(int subject) {
+    void admitSubject(int subject) {
         requireNonNull(deferredTriples).admitSubject(subject);
     }
 
@@ -91,7 +95,7 @@ public final class PatternTable {
         return requireNonNull(deferredTriples).hasTriplesToReplay();
     }
 
-    /** Adds the solution of one of those triples, built in {@code row}. */
+    /** Takes one step, which adds the solution of at most one of those triples, built in {@code row}. */
     public void replayTriple(int[] row) {
         requireNonNull(deferredTriples).replayTriple((subject, object, documentIndex) -> {
             bindSlot(subjectSlot, subject, row);

@@ -36,6 +36,11 @@ public record TriplePattern(
         return List.of(triple.getSubject(), triple.getPredicate(), triple.getObject());
     }
 
+    /** Returns {@link #CONSTANT} unless the subject is a variable. */
+    public int getSubjectSlot() {
+        return slotOfPosition[0];
+    }
+
     public SlotSet getSlots() {
         return SlotSet.of(IntStream.of(slotOfPosition)
                         .filter(slot -> slot != CONSTANT)

@@ -26,4 +26,15 @@ public final class JoinGraph {
         }
         return components;
     }
+
+    /** Returns the slots that more than one of {@code plans} has. */
+    public static SlotSet findSharedSlots(List<PlanNode> plans) {
+        SlotSet seen = SlotSet.EMPTY;
+        SlotSet shared = SlotSet.EMPTY;
+        for (PlanNode plan : plans) {
+            shared = shared.union(seen.intersection(plan.getSlots()));
+            seen = seen.union(plan.getSlots());
+        }
+        return shared;
+    }
 }

@@ -22,10 +22,10 @@ final class JoinInput {
     private final RowTable table;
     private final Map<SlotSet, RowIndex> indexes = new HashMap<>();
 
-    JoinInput(int position, PlanNode node, OperatorContext context) {
+    JoinInput(int position, PlanNode node, Operator operator, OperatorContext context) {
         this.position = position;
         this.node = node;
-        this.operator = node.createOperator(context);
+        this.operator = operator;
         this.scan = operator instanceof TableScan tableScan ? tableScan : null;
         this.table = scan == null ? context.getRegistry().createTable(node.getSlots()) : scan.getTable();
     }
@@ -59,6 +59,10 @@ final class JoinInput {
     @Nullable
     ObsoleteRows getObsoleteRows() {
         return operator instanceof ObsoleteRows obsoleteRows ? obsoleteRows : null;
+    }
+
+    Operator getOperator() {
+        return operator;
     }
 
     int getPosition() {

@@ -97,10 +97,7 @@ public final class MultiwayJoinNode extends PlanNode {
 
     @Override
     public Operator createOperator(OperatorContext context) {
-        List<JoinInput> inputs = new ArrayList<>();
-        for (PlanNode input : getInputs()) {
-            inputs.add(new JoinInput(inputs.size(), input, context));
-        }
+        List<JoinInput> inputs = JoinInputs.createInputs(getInputs(), context);
         ProbeRouter router = new ProbeRouter(inputs, conditions, context);
         context.addReport(router::describeProbeOrders);
         return context.getRegistry().registerState(new MultiwayJoin(inputs, router, context));

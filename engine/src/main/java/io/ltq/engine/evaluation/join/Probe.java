@@ -1,5 +1,7 @@
 package io.ltq.engine.evaluation.join;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.state.RowIndex;
@@ -17,39 +19,43 @@ final class Probe {
     private static final int MAX_INDEXED_ROWS_PER_LOOKUP = 4096;
 
     private final JoinInput input;
-    private final RowIndex index;
+    private final SlotSet boundBefore;
+    private final OperatorContext context;
     private final boolean hasKey;
     private final BitSet coveredInputs;
     private final List<Expression> conditions;
-    private final @Nullable ObsoleteRowFilter obsoleteRowFilter;
+    // Created by the first lookup, which most candidates never get.
+    private @Nullable RowIndex index;
+    private @Nullable ObsoleteRowFilter obsoleteRowFilter;
+
     private @Nullable ProbeChoice nextChoice;
     private int firstMatch;
     private long lookupCount;
     private long matchCount;
 
     /**
-     * Creates a probe of {@code input} by {@code keySlots}.
+     * Creates a probe of {@code input} by its slots among {@code boundBefore}.
      *
      * @param coveredInputs the positions of the inputs that the partial solution covers after this probe
      * @param conditions the filters whose last missing variable this probe binds
      */
     Probe(
             JoinInput input,
-            SlotSet keySlots,
+            SlotSet boundBefore,
             BitSet coveredInputs,
             List<Expression> conditions,
             OperatorContext context) {
         this.input = input;
-        this.index = input.getIndex(keySlots);
-        this.hasKey = !keySlots.isEmpty();
+        this.boundBefore = boundBefore;
+        this.context = context;
+        this.hasKey = input.getNode().getSlots().intersects(boundBefore);
         this.coveredInputs = coveredInputs;
         this.conditions = conditions;
-        ObsoleteRows obsoleteRows = input.getObsoleteRows();
-        this.obsoleteRowFilter = obsoleteRows == null ? null : new ObsoleteRowFilter(obsoleteRows, index, context);
     }
 
     /** Returns the number of matches of {@code row}, which begin at {@link #getFirstMatch}, or {@link #INCOMPLETE}. */
     int findMatches(int[] row, StepBudget budget) {
+        RowIndex index = this.index != null ? this.index : createIndex();
         int rowCount = input.getConsumedRowCount();
         int targetRowCount = Math.min(rowCount, index.getCoveredRowCount() + MAX_INDEXED_ROWS_PER_LOOKUP);
         budget.chargeSteps(1 + index.extendTo(targetRowCount));
@@ -65,7 +71,14 @@ final class Probe {
 
     /** Returns the match after {@code match}, or {@code NO_ROW}. */
     int findNextMatch(int match) {
-        return skipObsoleteRows(index.getNextMatch(match));
+        return skipObsoleteRows(requireNonNull(index).getNextMatch(match));
+    }
+
+    private RowIndex createIndex() {
+        index = input.getIndex(input.getNode().getSlots().intersection(boundBefore));
+        ObsoleteRows obsoleteRows = input.getObsoleteRows();
+        obsoleteRowFilter = obsoleteRows == null ? null : new ObsoleteRowFilter(obsoleteRows, index, context);
+        return index;
     }
 
     private int skipObsoleteRows(int match) {
@@ -88,6 +101,11 @@ final class Probe {
 
     BitSet getCoveredInputs() {
         return coveredInputs;
+    }
+
+    /** Returns the slots of the covered inputs. */
+    SlotSet getBoundSlots() {
+        return boundBefore.union(input.getNode().getSlots());
     }
 
     List<Expression> getConditions() {

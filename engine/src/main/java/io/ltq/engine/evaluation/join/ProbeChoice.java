@@ -2,7 +2,6 @@ package io.ltq.engine.evaluation.join;
 
 import io.ltq.engine.evaluation.plan.ProbeOrder;
 import io.ltq.engine.evaluation.state.StepBudget;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +20,10 @@ final class ProbeChoice {
     private int rowCount;
 
     /** Creates a choice among {@code candidates}, of which the first is the best as judged without data. */
-    ProbeChoice(List<Probe> candidates, ProbeOrder order) {
-        this.candidates = candidates.toArray(Probe[]::new);
-        this.isAdaptive = order == ProbeOrder.ADAPTIVE && candidates.size() > 1;
-        this.preferred = candidates.get(0);
+    ProbeChoice(Probe[] candidates, ProbeOrder order) {
+        this.candidates = candidates;
+        this.isAdaptive = order == ProbeOrder.ADAPTIVE && candidates.length > 1;
+        this.preferred = candidates[0];
     }
 
     /** Returns the probe to take for {@code row}, with its matches looked up, or null if the call must be repeated. */

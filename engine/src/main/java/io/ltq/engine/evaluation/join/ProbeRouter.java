@@ -3,12 +3,11 @@ package io.ltq.engine.evaluation.join;
 import io.ltq.engine.evaluation.expression.Expression;
 import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.state.SlotSet;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** The probe orders of one n-way join, as a graph over sets of covered inputs. Only the sets that rows reach exist. */
 final class ProbeRouter {
@@ -28,7 +27,7 @@ final class ProbeRouter {
         this.inputs = inputs;
         this.conditions = conditions;
         this.context = context;
-        this.allSlots = collectSlots(inputs.stream());
+        this.allSlots = inputs.stream().map(input -> input.getNode().getSlots()).reduce(SlotSet.EMPTY, SlotSet::union);
         this.entries = inputs.stream()
                 .map(input -> createProbe(input, new BitSet(), SlotSet.EMPTY))
                 .toArray(Probe[]::new);
@@ -42,7 +41,7 @@ final class ProbeRouter {
     ProbeChoice getChoiceAfter(Probe probe) {
         ProbeChoice choice = probe.getNextChoice();
         if (choice == null) {
-            choice = choices.computeIfAbsent(probe.getCoveredInputs(), this::createChoice);
+            choice = choices.computeIfAbsent(probe.getCoveredInputs(), covered -> createChoice(probe));
             probe.setNextChoice(choice);
         }
         return choice;
@@ -53,12 +52,19 @@ final class ProbeRouter {
         StringBuilder text = new StringBuilder(inputs.size() + "-way join, probe orders (matches/lookups):\n");
         for (Probe entry : entries) {
             JoinInput input = entry.getInput();
-            text.append("  #%d %s: %d rows"
-                    .formatted(input.getPosition() + 1, input.getNode().describeNode(), input.getConsumedRowCount()));
+            text.append("  #")
+                    .append(input.getPosition() + 1)
+                    .append(' ')
+                    .append(input.getNode().describeNode());
+            text.append(": ").append(input.getConsumedRowCount()).append(" rows");
             for (ProbeChoice choice = entry.getNextChoice(); choice != null; ) {
                 Probe probe = choice.getPreferredProbe();
-                text.append(" -> #%d (%d/%d)"
-                        .formatted(probe.getInput().getPosition() + 1, probe.getMatchCount(), probe.getLookupCount()));
+                text.append(" -> #").append(probe.getInput().getPosition() + 1);
+                text.append(" (")
+                        .append(probe.getMatchCount())
+                        .append('/')
+                        .append(probe.getLookupCount())
+                        .append(')');
                 choice = probe.getNextChoice();
             }
             text.append('\n');
@@ -66,16 +72,23 @@ final class ProbeRouter {
         return text.toString();
     }
 
-    private ProbeChoice createChoice(BitSet covered) {
+    private ProbeChoice createChoice(Probe previous) {
         context.getBudget().chargeSteps(inputs.size() * MAX_CANDIDATES);
-        SlotSet boundSlots = collectSlots(covered.stream().mapToObj(inputs::get));
-        List<Probe> candidates = inputs.stream()
-                .filter(input -> !covered.get(input.getPosition()))
-                .sorted(Comparator.comparingInt(
-                        input -> rankWithoutData(input.getNode().getSlots(), boundSlots)))
-                .limit(MAX_CANDIDATES)
-                .map(input -> createProbe(input, covered, boundSlots))
-                .toList();
+        BitSet covered = previous.getCoveredInputs();
+        SlotSet boundSlots = previous.getBoundSlots();
+        // Each element holds a rank above an input's position.
+        long[] order = new long[inputs.size() - covered.cardinality()];
+        for (int index = 0, position = -1; index < order.length; index++) {
+            position = covered.nextClearBit(position + 1);
+            order[index] =
+                    ((long) rankWithoutData(inputs.get(position).getNode().getSlots(), boundSlots) << Integer.SIZE)
+                            | position;
+        }
+        Arrays.sort(order);
+        Probe[] candidates = new Probe[Math.min(order.length, MAX_CANDIDATES)];
+        for (int index = 0; index < candidates.length; index++) {
+            candidates[index] = createProbe(inputs.get((int) order[index]), covered, boundSlots);
+        }
         return new ProbeChoice(candidates, context.getProbeOrder());
     }
 
@@ -91,7 +104,7 @@ final class ProbeRouter {
         SlotSet inputSlots = input.getNode().getSlots();
         List<Expression> completed =
                 conditions.isEmpty() ? conditions : listCompletedConditions(boundBefore, inputSlots);
-        return new Probe(input, inputSlots.intersection(boundBefore), covered, completed, context);
+        return new Probe(input, boundBefore, covered, completed, context);
     }
 
     private List<Expression> listCompletedConditions(SlotSet boundBefore, SlotSet inputSlots) {
@@ -101,9 +114,5 @@ final class ProbeRouter {
                 .filter(condition -> condition.getSlots().intersects(missingBefore)
                         && !condition.getSlots().intersects(missingAfter))
                 .toList();
-    }
-
-    private static SlotSet collectSlots(Stream<JoinInput> inputs) {
-        return inputs.map(input -> input.getNode().getSlots()).reduce(SlotSet.EMPTY, SlotSet::union);
     }
 }

@@ -75,7 +75,7 @@ final class JoinBuilder {
 
     /** Joins {@code plans} with one n-way join, except for those in which a shared variable may be unbound. */
     static PlanNode joinPlans(List<PlanNode> plans) {
-        SlotSet sharedSlots = findSharedSlots(plans);
+        SlotSet sharedSlots = JoinGraph.findSharedSlots(plans);
         List<PlanNode> fullyBound = new ArrayList<>();
         List<PlanNode> operands = new ArrayList<>();
         for (PlanNode plan : plans) {
@@ -92,15 +92,5 @@ final class JoinBuilder {
                 .flatMap(List::stream)
                 .reduce(BinaryJoinNode::createJoin)
                 .orElseThrow();
-    }
-
-    private static SlotSet findSharedSlots(List<PlanNode> plans) {
-        SlotSet seen = SlotSet.EMPTY;
-        SlotSet shared = SlotSet.EMPTY;
-        for (PlanNode plan : plans) {
-            shared = shared.union(seen.intersection(plan.getSlots()));
-            seen = seen.union(plan.getSlots());
-        }
-        return shared;
     }
 }

@@ -1,7 +1,6 @@
 package io.ltq.engine.evaluation.scan;
 
 import io.ltq.engine.evaluation.dataset.GraphScope;
-import io.ltq.engine.evaluation.dataset.PatternTable;
 import io.ltq.engine.evaluation.dataset.TriplePattern;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
@@ -14,19 +13,19 @@ import java.util.List;
  * during a preview and the state needs no checkpoint.
  */
 public final class SubjectSemiJoinNode extends PlanNode {
-    private final TriplePattern pattern;
+    private final PatternNode input;
 
     /** Requires {@link #isApplicable}, and that {@code keys} streams. */
     public SubjectSemiJoinNode(PlanNode keys, PatternNode input) {
         super(input.getSchema(), List.of(keys, input));
-        pattern = input.getPattern();
+        this.input = input;
     }
 
     /** Returns whether {@code keys} always binds the subject of {@code input}, which has one predicate in one graph. */
     public static boolean isApplicable(PlanNode keys, PatternNode input) {
         TriplePattern pattern = input.getPattern();
         return pattern.triple().getSubject().isVariable()
-                && keys.getSchema().boundSlots().contains(getSubjectSlot(pattern))
+                && keys.getSchema().boundSlots().contains(pattern.getSubjectSlot())
                 && pattern.triple().getPredicate().isConcrete()
                 && pattern.graph().slot() == GraphScope.MERGED;
     }
@@ -34,35 +33,13 @@ public final class SubjectSemiJoinNode extends PlanNode {
     @Override
     public Operator createOperator(OperatorContext context) {
         Operator keys = getInput().createOperator(context);
-        PatternTable table = context.getDataset().createDeferringTable(pattern);
-        int subjectSlot = getSubjectSlot(pattern);
-        return new TableScan(table.getTable(), context) {
-            @Override
-            public boolean skipRow() {
-                while (!super.skipRow()) {
-                    if (budget.isExhausted() || context.getPhase() == OperatorContext.Phase.PREVIEW) {
-                        return false;
-                    }
-                    if (table.hasTriplesToReplay()) {
-                        budget.chargeSteps(1);
-                        table.replayTriple(row);
-                    } else if (keys.advanceRow()) {
-                        table.admitSubject(keys.getRow()[subjectSlot]);
-                    } else {
-                        return false;
-                    }
-                }
-                return true;
-            }
-        };
+        SubjectSemiJoin scan = new SubjectSemiJoin(input, context);
+        scan.setKeys(keys);
+        return scan;
     }
 
     @Override
     public String describeNode() {
         return "semi-join on the subject";
-    }
-
-    private static int getSubjectSlot(TriplePattern pattern) {
-        return pattern.slotOfPosition()[0];
     }
 }

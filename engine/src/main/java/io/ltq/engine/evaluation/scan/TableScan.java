@@ -9,7 +9,7 @@ public class TableScan extends Operator {
     private final RowTable table;
     private int returnedRowCount;
 
-    TableScan(RowTable table, OperatorContext context) {
+    public TableScan(RowTable table, OperatorContext context) {
         super(context);
         this.table = table;
     }

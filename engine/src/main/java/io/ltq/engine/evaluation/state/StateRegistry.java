@@ -51,7 +51,7 @@ public final class StateRegistry implements Revertible {
     }
 
     /** Returns {@code array}, or a longer copy if it has fewer than {@code minimumLength} elements. */
-    int[] ensureLength(int[] array, int minimumLength) {
+    public int[] ensureLength(int[] array, int minimumLength) {
         return minimumLength <= array.length ? array : growArray(array, minimumLength);
     }
 

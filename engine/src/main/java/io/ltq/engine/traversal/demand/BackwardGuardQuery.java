@@ -54,7 +54,7 @@ final class BackwardGuardQuery {
     private void checkTriple(int[] triples, int offset, int documentIndex) {
         if (!isStarted && triples[offset] != checkedSubject && linkPredicates.contains(triples[offset + 1])) {
             checkedSubject = triples[offset];
-            int urlTerm = gate.internUrl(checkedSubject);
+            int urlTerm = gate.findUrlTerm(checkedSubject);
             isStarted = urlTerm != NONE && !gate.isDemanded(urlTerm);
         }
     }

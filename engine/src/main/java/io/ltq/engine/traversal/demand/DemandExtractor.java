@@ -50,7 +50,7 @@ public final class DemandExtractor implements LinkExtractor {
             List<PinnedDocument> pinnedDocuments) {
         DemandRule demand = requireNonNull(rule.demand());
         this.documents = documents;
-        gate = new LinkGate(dictionary, documents);
+        gate = new LinkGate(documents);
         pinnedDocuments.forEach(pinned -> gate.releaseUrl(pinned.urlTerm()));
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
         RowSink linkSink = (terms, sortKey, rank, support) -> acceptLink(terms);
@@ -167,7 +167,7 @@ public final class DemandExtractor implements LinkExtractor {
     }
 
     private void acceptLink(int[] terms) {
-        int urlTerm = gate.internUrl(terms[0]);
+        int urlTerm = gate.findUrlTerm(terms[0]);
         if (urlTerm == NONE) {
             return;
         }

@@ -15,7 +15,7 @@ public final class Derivations {
     private Derivations() {}
 
     /** Pins {@code document} and the documents of its derivation, and passes those not pinned before to {@code sink}. */
-    public static void pinDerivation(DocumentTable documents, Document document, Consumer<PinnedDocument> sink) {
+    public static void pinDerivation(DocumentTable documents, Document document, Consumer<Document> sink) {
         for (Document current = document; current != null && !current.isPinned(); current = current.getSupplier()) {
             pinDocument(current, sink);
             if (current.getDiscoveringVisit() != NO_VISIT) {
@@ -26,12 +26,17 @@ public final class Derivations {
         }
     }
 
+    /** Returns what the log holds of {@code document}, which must not be deferred. */
+    public static PinnedDocument copyDocument(Document document) {
+        return new PinnedDocument(document.getUrlTerm(), requireNonNull(document.getOutcome()), document.copyTriples());
+    }
+
     /** Records that an earlier executor has pinned {@code document}. */
     public static void markRestored(Document document) {
         document.markPinned();
     }
 
-    private static void pinVisits(DocumentTable documents, int lastVisit, Consumer<PinnedDocument> sink) {
+    private static void pinVisits(DocumentTable documents, int lastVisit, Consumer<Document> sink) {
         VisitTable visits = documents.getVisits();
         for (int visit = lastVisit; visit != NO_VISIT && !visits.isPinned(visit); visit = visits.getParent(visit)) {
             visits.markPinned(visit);
@@ -42,11 +47,10 @@ public final class Derivations {
         }
     }
 
-    private static void pinDocument(Document document, Consumer<PinnedDocument> sink) {
+    private static void pinDocument(Document document, Consumer<Document> sink) {
         if (!document.isPinned()) {
             document.markPinned();
-            int[] triples = document.copyTriples();
-            sink.accept(new PinnedDocument(document.getUrlTerm(), requireNonNull(document.getOutcome()), triples));
+            sink.accept(document);
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.ltq.engine.traversal.graph;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.storage.IntRecords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +35,7 @@ public final class Document {
     private static final int HAS_PROFILE_LINKS = 1;
     private static final int IS_SUPPLIER = 2;
     private static final int IS_PINNED = 4;
+    private static final int IS_DEFERRED = 8;
     private static final int REDIRECT_DEPTH_SHIFT = 8;
     private static final int REDIRECT_DEPTH_MASK = 0xFF;
     private static final int REDIRECT_COUNT_SHIFT = 16;
@@ -84,9 +84,9 @@ public final class Document {
         return isSettled() ? contents.loadOutcome(getField(CONTENT_ID), getTriplesStart()) : null;
     }
 
-    /** Loads the outcome into the processor's cache. */
-    public void prefetchOutcome(Prefetcher prefetcher) {
-        prefetcher.consumeValue(isRead() ? getContent()[getTriplesStart() - 1] : 0);
+    /** Returns the content id in the high half, and the start of the triples in the low half. */
+    long getContentAddress() {
+        return ((long) getField(CONTENT_ID) << Integer.SIZE) | getTriplesStart();
     }
 
     /** Returns whether the document has its outcome. */
@@ -204,6 +204,15 @@ public final class Document {
 
     void markProfileLinks() {
         setFlag(HAS_PROFILE_LINKS);
+    }
+
+    /** Returns whether its triples are still a block; see {@link DeferredDocuments}. */
+    boolean isDeferred() {
+        return hasFlag(IS_DEFERRED);
+    }
+
+    void setDeferred(boolean isDeferred) {
+        setField(FLAGS, (getField(FLAGS) & ~IS_DEFERRED) | (isDeferred ? IS_DEFERRED : 0));
     }
 
     boolean isPinned() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class DocumentTable {
 
     private final TermDictionary dictionary;
     private final DocumentScope scope;
+    private final boolean isScopeUnrestricted;
     private final Consumer<Document> discoveryListener;
     private final IntRecords records = new IntRecords(Document.FIELD_COUNT);
     private final VisitTable visits = new VisitTable();
@@ -56,6 +58,7 @@ public final class DocumentTable {
     public DocumentTable(TermDictionary dictionary, DocumentScope scope, Consumer<Document> discoveryListener) {
         this.dictionary = dictionary;
         this.scope = scope;
+        isScopeUnrestricted = scope.isUnrestricted();
         this.discoveryListener = discoveryListener;
     }
 
@@ -82,10 +85,7 @@ public final class DocumentTable {
     /** Adds the document of each term in the triples of {@code supplier} whose URL term {@code urlFilter} accepts. */
     public void addMentionedDocuments(Document supplier, IntPredicate urlFilter) {
         for (int term : supplier.hasTriples() ? supplier.copyTriples() : IntArrays.EMPTY_ARRAY) {
-            byte[] bytes = dictionary.getArray(term);
-            int offset = dictionary.getOffset(term);
-            int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(term));
-            int urlTerm = urlLength == 0 ? TermDictionary.NONE : dictionary.findEncoded(bytes, offset, urlLength);
+            int urlTerm = findUrlTerm(term);
             if (urlFilter.test(urlTerm) && findDocument(urlTerm) == null) {
                 addUnconditionalDocument(urlTerm, supplier);
             }
@@ -119,17 +119,13 @@ public final class DocumentTable {
      */
     @Nullable
     Document addLink(int sourceTerm, int predicate, int term, Document supplier, int visit) {
-        byte[] bytes = dictionary.getArray(term);
-        int offset = dictionary.getOffset(term);
-        int termLength = dictionary.getLength(term);
-        int urlLength = DocumentScope.findUrlLength(bytes, offset, termLength);
-        if (urlLength == 0) {
+        int urlTerm = findUrlTerm(term);
+        if (urlTerm == TermDictionary.NONE) {
             return null;
         }
-        if (!scope.containsUrl(bytes, offset, urlLength)) {
-            return findSeedDocument(dictionary.findEncoded(bytes, offset, urlLength));
+        if (!isInScope(urlTerm)) {
+            return findSeedDocument(urlTerm);
         }
-        int urlTerm = urlLength == termLength ? term : dictionary.internPrefix(term, urlLength);
         int nextIndex = getSize();
         Document document = addDocument(urlTerm, supplier, visit, 0);
         if (getSize() > nextIndex) {
@@ -141,10 +137,22 @@ public final class DocumentTable {
     /** Returns the known document that a link to {@code urlTerm} reaches. A redirect's target is not thereby in scope. */
     @Nullable
     Document findLinkedDocument(int urlTerm) {
-        byte[] bytes = dictionary.getArray(urlTerm);
-        int offset = dictionary.getOffset(urlTerm);
-        int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(urlTerm));
-        return scope.containsUrl(bytes, offset, urlLength) ? findDocument(urlTerm) : findSeedDocument(urlTerm);
+        return isInScope(urlTerm) ? findDocument(urlTerm) : findSeedDocument(urlTerm);
+    }
+
+    /** Returns the term of the URL of the document of {@code term}, or NONE if it is not an http(s) IRI. */
+    int findUrlTerm(int term) {
+        return DocumentScope.findUrlLength(
+                                dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term))
+                        == 0
+                ? TermDictionary.NONE
+                : dictionary.removeFragment(term);
+    }
+
+    private boolean isInScope(int urlTerm) {
+        return isScopeUnrestricted
+                || scope.containsUrl(
+                        dictionary.getArray(urlTerm), dictionary.getOffset(urlTerm), dictionary.getLength(urlTerm));
     }
 
     private @Nullable Document findSeedDocument(int urlTerm) {
@@ -186,6 +194,24 @@ public final class DocumentTable {
             return;
         }
         contents.storeContent(document, outcome, triples);
+        countOutcome(document, outcome);
+    }
+
+    /** Sets the outcome of {@code document}, which has no triples until {@link #replaceBlock}. */
+    void deferDocument(Document document, DocumentOutcome.Read outcome, byte[] block) {
+        contents.storeBlock(document, outcome, block);
+        document.setDeferred(true);
+        countOutcome(document, outcome);
+    }
+
+    /** Gives a deferred document the triples that {@code decoder} returns for its block. */
+    void replaceBlock(Document document, Function<byte[], int[]> decoder) {
+        contents.storeContent(
+                document, requireNonNull(document.getOutcome()), decoder.apply(contents.loadBlock(document)));
+        document.setDeferred(false);
+    }
+
+    private void countOutcome(Document document, DocumentOutcome outcome) {
         losses.onDocumentSettled(document);
         outcomeCounts[outcome.kind().ordinal()]++;
         if (outcome.reason() != null) {
@@ -201,6 +227,18 @@ public final class DocumentTable {
     public void prefetchDocument(int index) {
         Document document = getDocument(index);
         prefetcher.consumeValue(document.getUrlTerm() + document.getFirstWaitingVisit());
+    }
+
+    /** Loads the outcomes of the documents from {@code startIndex} to {@code endIndex} into the processor's cache. */
+    public void prefetchOutcomes(int startIndex, int endIndex) {
+        long[] addresses = new long[endIndex - startIndex];
+        int count = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            Document document = getDocument(index);
+            addresses[count] = document.getContentAddress();
+            count += document.isRead() ? 1 : 0;
+        }
+        contents.prefetchOutcomes(addresses, count, prefetcher);
     }
 
     public int getSize() {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * The links that a walk has found to URLs that may not be fetched yet. Most never will be, so they are indexed by the
- * hash of their URL, which gets neither a term nor a document. Buckets are chained and few, so that adding a link
+ * hash of their URL, which gets no document. Buckets are chained and few, so that adding a link
  * seldom misses the processor's cache. Confined to the query's thread.
  */
 final class HeldLinks {

@@ -2,9 +2,6 @@ package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
-import io.ltq.engine.rdf.ByteStringTable;
-import io.ltq.engine.rdf.TermDictionary;
-import io.ltq.engine.reachability.DocumentScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,31 +19,23 @@ import java.util.Map;
  */
 public final class LinkGate {
     private static final int PROFILE_LINK_BYTES = 64;
-    private static final int URL_FILTER_MASK = (1 << 15) - 1;
 
-    private final TermDictionary dictionary;
     private final DocumentTable documents;
     private final HeldLinks heldLinks = new HeldLinks();
     private final BitSet demandedUrlTerms = new BitSet();
     private final BitSet releasedUrlTerms = new BitSet();
     private final Map<Document, List<Document>> profilesByDocument = new HashMap<>();
 
-    /** Has a bit for the hash of each URL that is released or in the table, which spares most links a dictionary lookup. */
-    private final BitSet urlFilter = new BitSet(URL_FILTER_MASK + 1);
-
     private HeldLinks.LinkConsumer linkFollower = (edge, state, visit, supplierIndex) -> {};
-    private int filteredDocumentCount;
     private int profileLinkCount;
 
-    public LinkGate(TermDictionary dictionary, DocumentTable documents) {
-        this.dictionary = dictionary;
+    public LinkGate(DocumentTable documents) {
         this.documents = documents;
     }
 
     /** Returns the term of the URL of the document of {@code term}, or NONE if it has none. */
-    public int internUrl(int term) {
-        int urlLength = findUrlLength(term);
-        return urlLength == 0 ? NONE : dictionary.internPrefix(term, urlLength);
+    public int findUrlTerm(int term) {
+        return documents.findUrlTerm(term);
     }
 
     public void demandUrl(int urlTerm) {
@@ -57,7 +46,7 @@ public final class LinkGate {
     public void releaseUrl(int urlTerm) {
         if (!releasedUrlTerms.get(urlTerm)) {
             releasedUrlTerms.set(urlTerm);
-            heldLinks.removeLinks(addToFilter(urlTerm), linkFollower);
+            heldLinks.removeLinks(hashUrl(urlTerm), linkFollower);
         }
     }
 
@@ -104,7 +93,7 @@ public final class LinkGate {
     }
 
     public long getRetainedBytes() {
-        return (demandedUrlTerms.size() + releasedUrlTerms.size() + urlFilter.size()) / Byte.SIZE
+        return (demandedUrlTerms.size() + releasedUrlTerms.size()) / Byte.SIZE
                 + heldLinks.getRetainedBytes()
                 + (long) PROFILE_LINK_BYTES * profileLinkCount;
     }
@@ -116,24 +105,11 @@ public final class LinkGate {
 
     /** Holds a link back unless its URL is released or in the table, or it has none, and returns whether it did. */
     boolean holdLink(long edge, int state, int visit, Document supplier) {
-        int term = EdgeIndex.getTarget(edge);
-        byte[] bytes = dictionary.getArray(term);
-        int offset = dictionary.getOffset(term);
-        int urlLength = DocumentScope.findUrlLength(bytes, offset, dictionary.getLength(term));
-        if (urlLength == 0) {
+        int urlTerm = findUrlTerm(EdgeIndex.getTarget(edge));
+        if (urlTerm == NONE || releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
             return false;
         }
-        while (filteredDocumentCount < documents.getSize()) {
-            addToFilter(documents.getDocument(filteredDocumentCount++).getUrlTerm());
-        }
-        int urlHash = ByteStringTable.hashBytes(bytes, offset, urlLength);
-        if (urlFilter.get(urlHash & URL_FILTER_MASK)) {
-            int urlTerm = dictionary.findEncoded(bytes, offset, urlLength);
-            if (releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
-                return false;
-            }
-        }
-        heldLinks.addLink(urlHash, edge, state, visit, supplier.getIndex());
+        heldLinks.addLink(hashUrl(urlTerm), edge, state, visit, supplier.getIndex());
         return true;
     }
 
@@ -145,16 +121,8 @@ public final class LinkGate {
         profileLinkCount++;
     }
 
-    /** Returns the hash of {@code urlTerm}. */
-    private int addToFilter(int urlTerm) {
-        int urlHash = ByteStringTable.hashBytes(
-                dictionary.getArray(urlTerm), dictionary.getOffset(urlTerm), dictionary.getLength(urlTerm));
-        urlFilter.set(urlHash & URL_FILTER_MASK);
-        return urlHash;
-    }
-
-    private int findUrlLength(int term) {
-        return DocumentScope.findUrlLength(
-                dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
+    /** A URL is usually followed by its term with a fragment, so this keeps the hashes of new URLs consecutive. */
+    private static int hashUrl(int urlTerm) {
+        return urlTerm >>> 1;
     }
 }

@@ -3,7 +3,9 @@ package io.ltq.engine.traversal.loading;
 import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.ParseBudget;
 import io.ltq.engine.rdf.ParseResult;
+import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.SourceDocument;
+import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -19,14 +21,19 @@ final class BatchParser {
     /** A scanned document, whose triples end at index {@code triplesEnd} of the batch's. */
     private record Entry(int documentIndex, DocumentOutcome outcome, int triplesEnd) {}
 
+    private record Block(int documentIndex, int urlTerm, byte[] bytes, DocumentOutcome outcome) {}
+
+    private final TermDictionary dictionary;
     private final DocumentParser parser;
     private final LoadListener listener;
     private final List<Entry> entries = new ArrayList<>();
+    private final List<Block> unscannedBlocks = new ArrayList<>();
     private final IntArrayList triples = new IntArrayList();
     private int byteCount;
 
-    BatchParser(DocumentParser parser, LoadListener listener) {
-        this.parser = parser;
+    BatchParser(TermDictionary dictionary, PredicateFilter filter, LoadListener listener) {
+        this.dictionary = dictionary;
+        parser = new DocumentParser(dictionary, filter);
         this.listener = listener;
     }
 
@@ -44,8 +51,7 @@ final class BatchParser {
 
     /** Adds a document that its pod's owner has parsed. */
     void addBlock(int documentIndex, int urlTerm, byte[] block, DocumentOutcome outcome) {
-        parser.scanBlock(urlTerm, block, triples);
-        entries.add(new Entry(documentIndex, outcome, triples.size()));
+        unscannedBlocks.add(new Block(documentIndex, urlTerm, block, outcome));
         byteCount += block.length;
     }
 
@@ -55,6 +61,7 @@ final class BatchParser {
 
     /** Passes the batch's documents to the listener, starts an empty batch and returns the cost in steps. */
     int finishBatch() {
+        scanBlocks();
         parser.resolveTerms(triples);
         int start = 0;
         for (Entry entry : entries) {
@@ -67,5 +74,16 @@ final class BatchParser {
         triples.clear();
         byteCount = 0;
         return stepCount;
+    }
+
+    private void scanBlocks() {
+        for (Block block : unscannedBlocks) {
+            dictionary.prefetchTerm(block.urlTerm());
+        }
+        for (Block block : unscannedBlocks) {
+            parser.scanBlock(block.urlTerm(), block.bytes(), triples);
+            entries.add(new Entry(block.documentIndex(), block.outcome(), triples.size()));
+        }
+        unscannedBlocks.clear();
     }
 }

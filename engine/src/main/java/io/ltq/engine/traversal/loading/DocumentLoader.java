@@ -2,7 +2,6 @@ package io.ltq.engine.traversal.loading;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.ltq.engine.rdf.DocumentParser;
 import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
@@ -14,6 +13,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.LinkHint;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.OutgoingLinks;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -48,9 +48,9 @@ public final class DocumentLoader {
             LoadListener listener) {
         this.listener = listener;
         dictionary = projection.getDictionary();
-        PredicateFilter filter = projection.createFilter();
+        PredicateFilter filter = projection.getFilter();
         predicates = filter.getPredicates();
-        parser = new BatchParser(new DocumentParser(dictionary, filter), listener);
+        parser = new BatchParser(dictionary, filter, listener);
         requester = new Requester(resources, context.withPredicates(predicates), dictionary, wakeUpAction);
         session = requester.getSession();
         bodyLoader = new BodyLoader(resources, projection, requester, parser, listener);
@@ -226,7 +226,6 @@ public final class DocumentLoader {
             int requestId = results.peekRequestId(index);
             if (requestId >= 0) {
                 listener.prefetchDocument(requestId);
-                dictionary.prefetchTerm(requester.getUrlTerm(requestId));
             }
         }
         for (int index = 0; index < count; index++) {
@@ -253,7 +252,10 @@ public final class DocumentLoader {
         if (!(result instanceof FetchResult.Fetched fetched)) {
             listener.onDocumentLoaded(requestId, Outcomes.ofUnfetched(result), IntArrays.EMPTY_ARRAY);
         } else if (fetched.projection() != null) {
-            parser.addBlock(requestId, requester.getUrlTerm(requestId), fetched.body(), Outcomes.ofDocument(fetched));
+            DocumentOutcome.Read outcome = Outcomes.ofDocument(fetched);
+            if (!listener.tryDeferDocument(requestId, outcome, fetched.body())) {
+                parser.addBlock(requestId, requester.getUrlTerm(requestId), fetched.body(), outcome);
+            }
         } else {
             SourceDocument source =
                     new SourceDocument(requester.decodeUrl(requestId), fetched.contentType(), fetched.body());

@@ -7,5 +7,8 @@ public interface LoadListener {
     /** Announces an imminent outcome, so that the listener can prefetch its state of that document. */
     void prefetchDocument(int documentIndex);
 
+    /** Returns whether the listener has taken the document as {@code block}. If not, its triples follow. */
+    boolean tryDeferDocument(int documentIndex, DocumentOutcome.Read outcome, byte[] block);
+
     void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples);
 }

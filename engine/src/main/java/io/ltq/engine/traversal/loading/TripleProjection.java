@@ -18,6 +18,7 @@ import java.util.Set;
 public final class TripleProjection {
     private final TermDictionary dictionary;
     private final List<TripleSelector> selectors;
+    private final PredicateFilter filter;
 
     /** Creates the union of {@code selectors}, whose terms are ids in {@code dictionary}. */
     public TripleProjection(TermDictionary dictionary, Set<TripleSelector> selectors) {
@@ -25,17 +26,18 @@ public final class TripleProjection {
         this.selectors = selectors.stream()
                 .filter(selector -> !isSubsumed(selector, selectors))
                 .toList();
+        IntSet predicates = new IntOpenHashSet();
+        selectors.forEach(selector -> predicates.add(selector.predicate()));
+        filter = predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates);
     }
 
     TermDictionary getDictionary() {
         return dictionary;
     }
 
-    /** Creates a filter that keeps at least the selected triples. */
-    PredicateFilter createFilter() {
-        IntSet predicates = new IntOpenHashSet();
-        selectors.forEach(selector -> predicates.add(selector.predicate()));
-        return predicates.contains(NONE) ? PredicateFilter.ALL : PredicateFilter.of(dictionary, predicates);
+    /** Returns a filter that keeps at least the selected triples. */
+    public PredicateFilter getFilter() {
+        return filter;
     }
 
     /** Returns cursors that together yield the selected triples of {@code document}. */
