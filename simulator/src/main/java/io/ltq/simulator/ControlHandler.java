@@ -16,18 +16,23 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON endpoints on a process's control port: the issuer, the world descriptor, the records and fault injection. */
+/** The JSON endpoints on a process's control port: the issuer, the world descriptor, the records, new posts and fault injection. */
 final class ControlHandler implements HttpHandler {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     private final PodContent content;
     private final PodServer server;
     private final OpenIdProvider provider;
+    private final int processIndex;
 
     /** The body of {@code PUT /health}. Without {@code health}, the pod follows the world again. */
     record HealthOverride(@Nullable Integer pod, @Nullable PodHealth health) {}
 
-    ControlHandler(PodContent content, PodServer server, OpenIdProvider provider) {
+    /** The body of {@code POST /posts}. */
+    record NewPost(@Nullable Integer pod) {}
+
+    ControlHandler(PodContent content, PodServer server, OpenIdProvider provider, int processIndex) {
+        this.processIndex = processIndex;
         this.content = content;
         this.server = server;
         this.provider = provider;
@@ -59,6 +64,9 @@ final class ControlHandler implements HttpHandler {
             case "DELETE /report" -> sendJson(exchange, 200, server.createReport(true));
             case "POST /arrivals" ->
                 sendJson(exchange, 200, server.listArrivals(readJson(exchange, Arrival.Selection.class)));
+            case "GET /posts" ->
+                sendJson(exchange, 200, requireWorld().getAddedPosts().listPosts());
+            case "POST /posts" -> addPost(exchange);
             case "PUT /health" -> overrideHealth(exchange);
             default -> sendError(exchange, 404, "not_found", "no endpoint " + route);
         }
@@ -84,6 +92,22 @@ final class ControlHandler implements HttpHandler {
         } else {
             sendError(exchange, 404, "not_found", "this simulator serves a directory, not a generated world");
         }
+    }
+
+    private void addPost(HttpExchange exchange) throws IOException {
+        Integer pod = readJson(exchange, NewPost.class).pod();
+        if (pod == null || pod < 0 || content.getLayout().getProcessIndex(pod) != processIndex) {
+            throw new IllegalArgumentException(
+                    "pod must be one that simulator process " + processIndex + " serves, got " + pod);
+        }
+        sendJson(exchange, 200, requireWorld().getAddedPosts().addPost(pod, System.currentTimeMillis()));
+    }
+
+    private World requireWorld() {
+        if (content instanceof World world) {
+            return world;
+        }
+        throw new IllegalArgumentException("this simulator serves a directory, which has no timelines");
     }
 
     private void overrideHealth(HttpExchange exchange) throws IOException {

@@ -76,7 +76,12 @@ public final class Simulator implements AutoCloseable {
                     : null;
             podServer.startServing(content, new TokenCache(tokenIssuer), tlsIdentity);
             controlServer.createContext(
-                    "/", new ControlHandler(content, podServer, new OpenIdProvider(tokenIssuer, settings.auth())));
+                    "/",
+                    new ControlHandler(
+                            content,
+                            podServer,
+                            new OpenIdProvider(tokenIssuer, settings.auth()),
+                            assignment.processIndex()));
         } catch (IOException | RuntimeException e) {
             controlServer.start(); // HttpServer releases its port only from its dispatcher thread.
             close();

@@ -2,6 +2,7 @@ package io.ltq.simulator.content;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,11 @@ public interface PodContent {
     PodHealth getHealth(int pod, long epochMillis);
 
     int getDelayMillis(long document);
+
+    /** Returns the times at which {@code document} may have changed, other than on a full second. */
+    default LongStream streamIrregularEditTimes(long document) {
+        return LongStream.empty();
+    }
 
     /** Returns the status with which a working pod answers an unconditional GET. */
     int getStatus(long document, int viewer, long epochMillis);

@@ -1,6 +1,7 @@
 package io.ltq.simulator.record;
 
 import io.ltq.api.Json;
+import io.ltq.simulator.world.AddedPost;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +10,8 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,18 @@ public final class ControlClient {
     /** Returns the selected arrivals at one process in the last 20 s; those of each pod are in time order. */
     public List<Arrival> fetchArrivals(int processIndex, Arrival.Selection selection) {
         return List.of(sendRequest("POST", controlUrls.get(processIndex), "/arrivals", selection, Arrival[].class));
+    }
+
+    /** Adds a post to the timeline of {@code pod}, which the process with {@code processIndex} must serve. */
+    public AddedPost addPost(int processIndex, int pod) {
+        return sendRequest("POST", controlUrls.get(processIndex), "/posts", Map.of("pod", pod), AddedPost.class);
+    }
+
+    /** Returns the posts that were added since the processes started; those of each pod are in order. */
+    public List<AddedPost> fetchAddedPosts() {
+        return controlUrls.stream()
+                .flatMap(controlUrl -> Stream.of(sendRequest("GET", controlUrl, "/posts", null, AddedPost[].class)))
+                .toList();
     }
 
     private static <T> T sendRequest(

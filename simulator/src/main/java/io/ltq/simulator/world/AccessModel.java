@@ -47,7 +47,7 @@ final class AccessModel {
         cacheHash = new SeededHash(settings.seed(), "cache");
     }
 
-    int getStatus(long document, int viewer, int revision) {
+    int getStatus(long document, boolean exists, int viewer, int revision) {
         if (DocumentKind.isAlias(document) || DocumentKind.of(document) == DocumentKind.REDIRECT_LOOP) {
             return 301;
         }
@@ -55,7 +55,7 @@ final class AccessModel {
         if (!isPublic && viewer == PodContent.ANONYMOUS) {
             return 401;
         }
-        if (!exists(document)) {
+        if (!exists) {
             return 404;
         }
         return isPublic || isReadable(document, viewer, revision) ? 200 : 403;
@@ -69,6 +69,7 @@ final class AccessModel {
         };
     }
 
+    /** Returns whether {@code document} is among the generated ones. */
     boolean exists(long document) {
         int pod = PodContent.getPod(document);
         int index = DocumentKind.getIndex(document);

@@ -31,7 +31,7 @@ final class DocumentWriter {
         sizeHash = new SeededHash(seed, "size");
     }
 
-    /** Writes an existing document to the empty buffer {@code output}. */
+    /** Writes an existing document other than a timeline to the empty buffer {@code output}. */
     void writeDocument(long document, int viewer, int revision, AsciiBuffer output) {
         output.append(PREFIXES);
         switch (DocumentKind.of(document)) {
@@ -40,7 +40,6 @@ final class DocumentWriter {
             case PROFILE -> appendProfile(PodContent.getPod(document), output);
             case FOLLOW_LIST -> appendFollowList(document, output);
             case ROOT_CONTAINER -> appendRootContainer(PodContent.getPod(document), output);
-            case TIMELINE -> appendTimeline(PodContent.getPod(document), output);
             case TIMELINE_POST -> appendTimelinePost(document, viewer, revision, output);
             case ENDLESS_PAGE -> appendEndlessPage(DocumentKind.getIndex(document), output);
             default -> throw new IllegalArgumentException("kind " + DocumentKind.of(document) + " has no template");
@@ -110,19 +109,21 @@ final class DocumentWriter {
     }
 
     /** As on Community Solid Server, the container states the modification time of each member. */
-    private void appendTimeline(int pod, AsciiBuffer output) {
-        output.append(LDP_PREFIX);
-        for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
+    void writeTimeline(long timeline, int postCount, int revision, AsciiBuffer output) {
+        int pod = PodContent.getPod(timeline);
+        output.append(PREFIXES).append(LDP_PREFIX);
+        for (int index = 0; index < postCount; index++) {
             output.append("<").append(index).append("> dc:modified ");
             literals.appendCreationTime(DocumentKind.TIMELINE_POST.createKey(pod, index), output)
                     .append(".\n");
         }
         output.append("<> a ldp:BasicContainer");
-        for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
+        for (int index = 0; index < postCount; index++) {
             output.append(index == 0 ? ";\n  ldp:contains <" : ", <")
                     .append(index)
                     .append(">");
         }
+        appendMetadata(timeline, revision, output);
     }
 
     private void appendTimelinePost(long post, int viewer, int revision, AsciiBuffer output) {

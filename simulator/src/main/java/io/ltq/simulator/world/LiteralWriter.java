@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 
 /** Generates the literals of documents. A text is a substring of one random corpus, so it costs one copy. Immutable. */
 final class LiteralWriter {
-    /** The world's year has twelve months of 28 days. */
+    /** The world's year has twelve months of 28 days. Added posts follow it, a second apart, from December 29. */
     static final int YEAR_SECONDS = 12 * 28 * 86_400;
 
     private static final List<String> CITIES =
@@ -45,7 +45,9 @@ final class LiteralWriter {
 
     /** Returns a number that orders documents by their creation time. */
     int getCreationSecond(long document) {
-        return dateHash.getInt(document, YEAR_SECONDS);
+        return AddedPosts.isAddedPost(document)
+                ? YEAR_SECONDS + DocumentKind.getIndex(document)
+                : dateHash.getInt(document, YEAR_SECONDS);
     }
 
     AsciiBuffer appendCreationTime(long document, AsciiBuffer output) {
@@ -54,8 +56,9 @@ final class LiteralWriter {
 
     static AsciiBuffer appendDateTime(int second, AsciiBuffer output) {
         int day = second / 86_400;
-        output.append("\"2026-").appendDigits(1 + day / 28, 2);
-        output.append("-").appendDigits(1 + day % 28, 2);
+        int monthIndex = Math.min(day / 28, 11);
+        output.append("\"2026-").appendDigits(1 + monthIndex, 2);
+        output.append("-").appendDigits(1 + day - 28 * monthIndex, 2);
         output.append("T").appendDigits(second / 3_600 % 24, 2);
         output.append(":").appendDigits(second / 60 % 60, 2);
         return output.append(":").appendDigits(second % 60, 2).append("Z\"^^xsd:dateTime");

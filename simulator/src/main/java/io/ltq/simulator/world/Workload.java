@@ -71,7 +71,7 @@ public final class Workload {
         return switch (shape) {
             case HUB -> world.getGraph().followsHub(viewer);
             case CELEBRITY -> world.getGraph().followsCelebrity(viewer);
-            case NEWEST_20, NEW_SINCE -> world.getGraph().hasTimelines();
+            case NEWEST_20, NEW_SINCE, FEED -> world.getGraph().hasTimelines();
             default -> true;
         };
     }

@@ -11,6 +11,8 @@ import io.ltq.api.QueryRequest;
 public record WorkloadQuery(QueryShape shape, int viewer, String sparql, String seed) {
     /** Returns the request with default seeds, rule and budgets. */
     public QueryRequest toRequest() {
-        return QueryRequest.newBuilder(sparql).build();
+        return QueryRequest.newBuilder(sparql)
+                .setParameters(shape.createParameters())
+                .build();
     }
 }

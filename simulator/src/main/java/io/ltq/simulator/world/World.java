@@ -12,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class World implements PodContent {
     private final DelayModel delays;
     private final LiteralWriter literals;
     private final DocumentWriter writer;
+    private final AddedPosts addedPosts;
 
     /** The only stored document: about 10 MB, generated on first use and exempt from live edits. */
     private byte @Nullable [] hubProfileBody;
@@ -44,6 +46,7 @@ public final class World implements PodContent {
         this.layout = layout;
         urls = new UrlScheme(settings, layout);
         graph = new SocialGraph(settings);
+        addedPosts = new AddedPosts(settings);
         access = new AccessModel(settings, graph);
         failures = new FailureModel(settings, layout);
         delays = new DelayModel(settings.seed());
@@ -67,6 +70,19 @@ public final class World implements PodContent {
 
     public long getProfile(int user) {
         return DocumentKind.PROFILE.createKey(user, 0);
+    }
+
+    /** Returns the container of dated posts that {@code user} has under {@link Variant#DATED_CONTAINERS}. */
+    public long getTimeline(int user) {
+        return DocumentKind.TIMELINE.createKey(user, 0);
+    }
+
+    public AddedPosts getAddedPosts() {
+        return addedPosts;
+    }
+
+    public String getPostUrl(AddedPost post) {
+        return getUrl(DocumentKind.TIMELINE_POST.createKey(post.pod(), post.index()));
     }
 
     /** Generates the hub's profile now, so that its first request does not stall an event loop. */
@@ -134,12 +150,12 @@ public final class World implements PodContent {
         }
     }
 
-    /** As {@link #forEachLink}, for the queries over {@link Variant#DATED_CONTAINERS}. */
+    /** As {@link #forEachLink}, for the queries over {@link Variant#DATED_CONTAINERS}. Omits added posts. */
     public void forEachTimelineLink(long document, LongConsumer consumer) {
         int pod = PodContent.getPod(document);
         switch (DocumentKind.of(document)) {
             case FOLLOW_LIST -> forEachFollowee(document, consumer);
-            case PROFILE -> consumer.accept(DocumentKind.TIMELINE.createKey(pod, 0));
+            case PROFILE -> consumer.accept(getTimeline(pod));
             case TIMELINE -> {
                 for (int index = 0; index < SocialGraph.TIMELINE_POST_COUNT; index++) {
                     consumer.accept(DocumentKind.TIMELINE_POST.createKey(pod, index));
@@ -201,7 +217,19 @@ public final class World implements PodContent {
 
     @Override
     public int getStatus(long document, int viewer, long epochMillis) {
-        return document == NO_DOCUMENT ? 404 : access.getStatus(document, viewer, settings.getRevision(epochMillis));
+        if (document == NO_DOCUMENT) {
+            return 404;
+        }
+        boolean exists = AddedPosts.isAddedPost(document)
+                ? DocumentKind.getIndex(document)
+                        < addedPosts.countTimelinePosts(PodContent.getPod(document), epochMillis)
+                : access.exists(document);
+        return access.getStatus(document, exists, viewer, settings.getRevision(epochMillis));
+    }
+
+    @Override
+    public LongStream streamIrregularEditTimes(long document) {
+        return addedPosts.listPosts(PodContent.getPod(document)).stream().mapToLong(AddedPost::epochMillis);
     }
 
     @Override
@@ -219,6 +247,9 @@ public final class World implements PodContent {
             response.setSharedBody(getHubProfileBody());
         } else if (DocumentKind.of(document) == DocumentKind.STORAGE_DESCRIPTION) {
             appendStorageDescription(PodContent.getPod(document), response.getBodyBuffer());
+        } else if (DocumentKind.of(document) == DocumentKind.TIMELINE) {
+            int postCount = addedPosts.countTimelinePosts(PodContent.getPod(document), epochMillis);
+            writer.writeTimeline(document, postCount, settings.getRevision(epochMillis), response.getBodyBuffer());
         } else {
             writer.writeDocument(document, viewer, settings.getRevision(epochMillis), response.getBodyBuffer());
         }
