@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
 # Sourced by benchmarks. Runs a simulator, a cluster and a load generator on this machine, each on cores of its own.
 # The variables below select the layout; the defaults need 32 cores and 70 GiB.
+# On a smaller machine, SHARED_CORES is a list such as 0-3 on which all processes run together.
 
 : "${LTQ:=$(dirname "${BASH_SOURCE[0]}")/../bin/ltq}" "${BASE_PORT:=20000}" "${FIRST_CORE:=0}"
 : "${CLUSTER_SIZE:=5}" "${NODE_CORES:=4}" "${NODE_HEAP:=10g}" "${NODE_OPTIONS:=}" "${NODE_JAVA_OPTIONS:=}"
 : "${SIMULATOR_CORES:=8}" "${SIMULATOR_OPTIONS:=}" "${POD_COUNT:=400000}" "${GENERATOR_CORES:=3}" "${BENCH_OPTIONS:=}"
+: "${SIMULATOR_HEAP:=6g}" "${GENERATOR_HEAP:=4g}" "${SHARED_CORES:=}"
 
 next_core=$FIRST_CORE
 process_ids=()
@@ -16,7 +18,7 @@ world_url=http://127.0.0.1:$((BASE_PORT + 500))
 
 # Sets core_list to the next $1 unused cores.
 allocate_cores() {
-  core_list=$next_core-$((next_core + $1 - 1))
+  core_list=${SHARED_CORES:-$next_core-$((next_core + $1 - 1))}
   next_core=$((next_core + $1))
 }
 
@@ -37,7 +39,7 @@ start_simulator() {
   local options
   read -r -a options <<<"$SIMULATOR_OPTIONS"
   allocate_cores "$SIMULATOR_CORES"
-  start_process simulator "$(format_heap_options 6g) -XX:-UseG1GC -XX:+UseZGC" simulate --pods "$POD_COUNT" \
+  start_process simulator "$(format_heap_options "$SIMULATOR_HEAP") -XX:-UseG1GC -XX:+UseZGC" simulate --pods "$POD_COUNT" \
     --base-port "${world_url##*:}" --origins $((2 * SIMULATOR_CORES)) --output-dir "$output_directory/pods" "${options[@]}"
   wait_for_url "$world_url/world"
 }
@@ -70,7 +72,7 @@ offer_load() {
   read -r -a options <<<"$BENCH_OPTIONS"
   LTQ_JAVA_OPTS='-Xmx64m -XX:TieredStopAtLevel=1' taskset -c "$core_list" "$LTQ" bench sample --pid-dir "$output_directory" \
     --duration $((warmup + duration + 10)) --output-dir "$output_directory/$1" &
-  start_process "$1" "$(format_heap_options 4g) -XX:-UseG1GC -XX:+UseZGC" bench --world "$world_url" \
+  start_process "$1" "$(format_heap_options "$GENERATOR_HEAP") -XX:-UseG1GC -XX:+UseZGC" bench --world "$world_url" \
     --server "$(join_with_commas "${node_urls[@]}")" --coordinator-metrics "http://127.0.0.1:$coordinator_metrics_port" \
     --rate "$rate" --warmup "$warmup" --duration "$duration" --output-dir "$output_directory/$1" "${options[@]}" "${@:3}"
   mv "$output_directory/$1.pid" "$output_directory/generator.pid"

@@ -52,6 +52,12 @@ public final class BenchCommand implements Callable<Integer> {
     private double rate;
 
     @Option(
+            names = "--batch-rate",
+            paramLabel = "N",
+            description = "Batch queries per second beside those. They are verified, but not scored.")
+    private double batchRate;
+
+    @Option(
             names = "--warmup",
             paramLabel = "SECONDS",
             defaultValue = "30",
@@ -76,7 +82,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--query",
             paramLabel = "SHAPE",
-            description = "Sends one query instead of the mix: ${COMPLETION-CANDIDATES}.")
+            description = "Sends one query instead of the mix: ${COMPLETION-CANDIDATES}. "
+                    + "With feed, each arrival is a visit of four queries.")
     private @Nullable QueryShape shape;
 
     @Option(
@@ -142,6 +149,7 @@ public final class BenchCommand implements Callable<Integer> {
         GeneratorAssignment assignment = createAssignment();
         LoadPlan plan = new LoadPlan(
                 rate,
+                batchRate,
                 Duration.ofSeconds(warmupSeconds),
                 Duration.ofSeconds(durationSeconds),
                 sampleSize,

@@ -12,6 +12,8 @@ import io.ltq.bench.tail.LateQuery;
 import io.ltq.bench.tail.TailReport;
 import io.ltq.bench.verify.RunVerifier;
 import io.ltq.bench.verify.VerificationReport;
+import io.ltq.bench.visit.VisitReport;
+import io.ltq.bench.visit.VisitStep;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -58,6 +60,13 @@ final class ScoreOptions {
                 + TailReport.formatReport(
                         scorer.getMeasuredQueries(), LateQuery.readFiles(directory), run.getMeasuredRange())
                 + ScoreReport.formatReport(score);
+        boolean hasPassed = score.isWithinBounds();
+        List<VisitStep> visitSteps = VisitStep.readFiles(directory);
+        if (!visitSteps.isEmpty()) {
+            VisitReport visits = VisitReport.of(visitSteps, run.getMeasuredRange());
+            report += "\n\n" + visits.formatReport();
+            hasPassed &= visits.isWithinBounds();
+        }
         Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());
         Files.writeString(directory.resolve("timeline.csv"), scorer.formatTimeline());
         Files.writeString(
@@ -70,7 +79,6 @@ final class ScoreOptions {
             output.print(scorer.formatSlowestQueries(slowestQueryCount));
         }
         output.println(report);
-        boolean hasPassed = score.isWithinBounds();
         if (verifiesPromises) {
             VerificationReport verification = RunVerifier.verifyRun(run);
             output.printf("%n%s%n", verification.formatReport());

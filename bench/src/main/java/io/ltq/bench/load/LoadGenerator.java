@@ -1,6 +1,7 @@
 package io.ltq.bench.load;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryPriority;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.api.client.LtqClient;
@@ -10,10 +11,15 @@ import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.QueryRecorder;
 import io.ltq.bench.record.RecordWriter;
 import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.tail.ArrivalSource;
 import io.ltq.bench.tail.LateQuery;
 import io.ltq.bench.tail.LateQueryTracer;
+import io.ltq.bench.visit.Visit;
+import io.ltq.bench.visit.VisitStep;
 import io.ltq.simulator.auth.TokenIssuer;
 import io.ltq.simulator.record.ControlClient;
+import io.ltq.simulator.world.QueryShape;
+import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.World;
@@ -25,12 +31,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +50,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadGenerator {
     private record Session(String token, @Nullable PodCredential podCredential) {}
+
+    private record ScheduledArrival(
+            int index, WorkloadQuery query, long epochMillis, boolean isBatch, boolean isSampled) {}
+
+    /** The time between two queries of a visit. */
+    private static final Duration THINK_TIME = Duration.ofSeconds(2);
 
     /** A query still open this long after the last arrival is interrupted, and so recorded without an end. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
@@ -86,15 +101,18 @@ public final class LoadGenerator {
                 CounterMonitor monitor = new CounterMonitor(probes);
                 ClockMonitor clocks = new ClockMonitor(serverUrls);
                 PauseMonitor pauses = new PauseMonitor()) {
-            LateQueryTracer tracer = new LateQueryTracer(
-                    world,
-                    measuredRange,
-                    (double) plan.traceCount() / assignment.count(),
-                    clocks::estimateOffsetMillis);
+            ArrivalSource arrivals = new ArrivalSource(world, clocks::estimateOffsetMillis);
+            LateQueryTracer tracer =
+                    new LateQueryTracer(arrivals, measuredRange, (double) plan.traceCount() / assignment.count());
+            Queue<VisitStep> visitSteps = new ConcurrentLinkedQueue<>();
+            Visit.Context visits = new Visit.Context(arrivals, THINK_TIME, writer::writeQueryRecord, visitSteps::add);
             long startNanos = System.nanoTime();
-            runQueries(writer, tracer);
+            scheduleArrivals(arrival -> runArrival(arrival, visits, writer, tracer));
             long loadMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             LateQuery.writeFile(outputDirectory, assignment.index(), tracer.getLateQueries());
+            if (plan.isVisitLoad()) {
+                VisitStep.writeFile(outputDirectory, assignment.index(), List.copyOf(visitSteps));
+            }
             writer.writeGeneratorRecord(new GeneratorRecord(
                     world.getDescriptor(),
                     measuredRange,
@@ -108,14 +126,15 @@ public final class LoadGenerator {
                     plan.rule(),
                     pauses.listLongStalls(),
                     writer.getQueryCount(),
-                    loadMillis));
+                    loadMillis,
+                    world.getSettings().hasVariant(Variant.DATED_CONTAINERS) ? simulator.fetchAddedPosts() : null));
         }
     }
 
-    private void runQueries(RecordWriter writer, LateQueryTracer tracer) throws InterruptedException {
+    private void scheduleArrivals(Consumer<ScheduledArrival> arrivalRunner) throws InterruptedException {
         Workload workload = new Workload(world);
         SplittableRandom random = new SplittableRandom(plan.seed() * assignment.count() + assignment.index());
-        double meanGapMillis = 1_000.0 * assignment.count() / plan.rate();
+        double meanGapMillis = 1_000.0 * assignment.count() / (plan.rate() + plan.batchRate());
         List<CompletableFuture<Void>> queries = new ArrayList<>();
         ExecutorService threads = Executors.newCachedThreadPool();
         try {
@@ -127,14 +146,17 @@ public final class LoadGenerator {
                 if (random.nextDouble() >= plan.getRampShare(epochMillis - assignment.startEpochMillis())) {
                     continue;
                 }
-                WorkloadQuery query = plan.shape() == null
+                boolean isBatch =
+                        plan.batchRate() > 0 && random.nextDouble(plan.rate() + plan.batchRate()) >= plan.rate();
+                WorkloadQuery query = plan.shape() == null || isBatch
                         ? workload.sampleQuery(random.split(), epochMillis)
                         : workload.sampleQuery(plan.shape(), random.split(), epochMillis);
                 boolean isSampled =
                         random.nextDouble() < plan.getSampleProbability() && measuredRange.contains(epochMillis);
                 TimeUnit.MILLISECONDS.sleep(epochMillis - PREPARATION_MILLIS - System.currentTimeMillis());
-                queries.add(CompletableFuture.runAsync(
-                        () -> runQuery(query, epochMillis, isSampled, writer, tracer), threads));
+                ScheduledArrival scheduled =
+                        new ScheduledArrival(queries.size(), query, epochMillis, isBatch, isSampled);
+                queries.add(CompletableFuture.runAsync(() -> arrivalRunner.accept(scheduled), threads));
             }
             threads.shutdown();
             threads.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
@@ -144,24 +166,30 @@ public final class LoadGenerator {
         queries.forEach(CompletableFuture::join);
     }
 
-    private void runQuery(
-            WorkloadQuery query, long epochMillis, boolean isSampled, RecordWriter writer, LateQueryTracer tracer) {
+    private void runArrival(
+            ScheduledArrival arrival, Visit.Context visits, RecordWriter writer, LateQueryTracer tracer) {
+        WorkloadQuery query = arrival.query();
         Session session = sessions.computeIfAbsent(query.viewer(), this::createSession);
-        QueryRequest request = QueryRequest.newBuilder(query.sparql())
+        QueryRequest request = query.toRequest().toBuilder()
                 .setReachability(plan.rule() == Reachability.Rule.QUERY ? null : Reachability.ofRule(plan.rule()))
                 .setPodCredential(session.podCredential())
+                .setPriority(arrival.isBatch() ? QueryPriority.BATCH : null)
                 .build();
+        LtqClient userClient = client.withTokenSupplier(session::token);
+        QueryRecord.Submission submission =
+                new QueryRecord.Submission(query.viewer(), query.shape(), arrival.epochMillis(), request);
         try {
-            TimeUnit.MILLISECONDS.sleep(epochMillis - System.currentTimeMillis());
+            if (query.shape() == QueryShape.FEED) {
+                // Every second user is a returning one.
+                new Visit(visits, userClient, submission, arrival.isSampled()).runVisit(arrival.index() % 2 == 1);
+                return;
+            }
+            TimeUnit.MILLISECONDS.sleep(arrival.epochMillis() - System.currentTimeMillis());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
+            return;
         }
-        LtqClient userClient = client.withTokenSupplier(session::token);
-        QueryRecord record = QueryRecorder.recordQuery(
-                userClient,
-                new QueryRecord.Submission(query.viewer(), query.shape(), epochMillis, request),
-                isSampled,
-                event -> {});
+        QueryRecord record = QueryRecorder.recordQuery(userClient, submission, arrival.isSampled(), event -> {});
         writer.writeQueryRecord(record);
         tracer.traceIfLate(record, userClient);
     }

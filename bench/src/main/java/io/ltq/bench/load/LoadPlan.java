@@ -3,6 +3,7 @@ package io.ltq.bench.load;
 import io.ltq.api.Reachability;
 import io.ltq.api.WireNamed;
 import io.ltq.bench.record.TimeRange;
+import io.ltq.bench.visit.Visit;
 import io.ltq.simulator.world.QueryShape;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * The load that all generators of a run offer together.
  *
  * @param rate the mean number of arrivals per second
+ * @param batchRate the mean number of further arrivals per second, which are batch queries of the reference mix
  * @param sampleSize the expected number of measured queries whose rows and manifest are recorded
- * @param shape the only query to send; null for the reference mix
+ * @param shape the only query to send; null for the reference mix. An arrival of {@code FEED} is a whole {@link Visit}
  * @param rule {@code query}, which is left to the engine's default, or {@code demand}
  * @param traceCount the most late queries that are traced
  */
 public record LoadPlan(
         double rate,
+        double batchRate,
         Duration warmup,
         Duration duration,
         int sampleSize,
@@ -37,6 +40,9 @@ public record LoadPlan(
     public LoadPlan {
         if (!(rate > 0 && rate <= 100_000)) {
             throw new IllegalArgumentException("rate must be in (0, 100000], got " + rate);
+        }
+        if (!(batchRate >= 0 && batchRate <= 100_000)) {
+            throw new IllegalArgumentException("batchRate must be in [0, 100000], got " + batchRate);
         }
         if (warmup.isNegative() || duration.toSeconds() < 1) {
             throw new IllegalArgumentException("warmup must be at least 0 s and duration at least 1 s, got "
@@ -65,6 +71,11 @@ public record LoadPlan(
     }
 
     double getSampleProbability() {
-        return sampleSize / (rate * (double) duration.toSeconds());
+        double queryRate = batchRate + (isVisitLoad() ? rate * Visit.QUERY_COUNT : rate);
+        return sampleSize / (queryRate * (double) duration.toSeconds());
+    }
+
+    boolean isVisitLoad() {
+        return shape == QueryShape.FEED;
     }
 }

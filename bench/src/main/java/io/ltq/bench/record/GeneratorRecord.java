@@ -3,6 +3,7 @@ package io.ltq.bench.record;
 import io.ltq.api.Reachability;
 import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.simulator.record.Stall;
+import io.ltq.simulator.world.AddedPost;
 import io.ltq.simulator.world.WorldDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rule null in a record that an earlier version wrote, as are the following components
  * @param queryCount the number of records in this generator's query file
  * @param loadMillis how long this generator's queries took, all of which the pods' report must cover
+ * @param addedPosts all that the simulators had when this generator finished
  */
 public record GeneratorRecord(
         WorldDescriptor world,
@@ -33,4 +35,5 @@ public record GeneratorRecord(
         Reachability.@Nullable Rule rule,
         @Nullable List<Stall> stalls,
         @Nullable Long queryCount,
-        @Nullable Long loadMillis) {}
+        @Nullable Long loadMillis,
+        @Nullable List<AddedPost> addedPosts) {}

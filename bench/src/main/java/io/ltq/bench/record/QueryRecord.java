@@ -75,6 +75,12 @@ public record QueryRecord(
         return events.isEmpty() && failure != null && failure.code() == ErrorCode.BUSY;
     }
 
+    public boolean usedPrevious() {
+        return findEvent(QueryEvent.Accepted.class)
+                .map(QueryEvent.Accepted::previousUsed)
+                .orElse(false);
+    }
+
     public boolean wasResumed() {
         return attempts.stream().anyMatch(Attempt::afterAcceptance);
     }

@@ -3,6 +3,7 @@ package io.ltq.bench.record;
 import io.ltq.api.Json;
 import io.ltq.simulator.record.SimulatorReport;
 import io.ltq.simulator.record.Stall;
+import io.ltq.simulator.world.AddedPost;
 import io.ltq.simulator.world.World;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -89,10 +90,17 @@ public final class RunRecord {
         return generators.get(0);
     }
 
+    /** Returns the world with the posts that were added to it. */
     public World createWorld() {
-        return new World(
+        World world = new World(
                 getFirstGenerator().world().settings(),
                 getFirstGenerator().world().layout());
+        generators.stream()
+                .flatMap(generator -> Objects.requireNonNullElse(generator.addedPosts(), List.<AddedPost>of()).stream())
+                .distinct()
+                .sorted(Comparator.comparingInt(AddedPost::index))
+                .forEach(post -> world.getAddedPosts().addPost(post.pod(), post.epochMillis()));
+        return world;
     }
 
     public TimeRange getMeasuredRange() {
@@ -209,6 +217,15 @@ public final class RunRecord {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Concatenates the JSON arrays in the files that {@link #findFiles} returns. */
+    public static <T> List<T> readArrays(Path directory, String suffix, Class<T[]> type) throws IOException {
+        List<T> elements = new ArrayList<>();
+        for (Path file : findFiles(directory, suffix)) {
+            elements.addAll(List.of(Json.MAPPER.readValue(file.toFile(), type)));
+        }
+        return elements;
     }
 
     /** Returns the files at any depth under {@code directory} whose names end with {@code suffix}. */

@@ -27,7 +27,8 @@ public record Coverage(int queryCount, long readCount, long readableCount) {
 
     static Coverage computeCoverage(World world, QueryRecord record) {
         Manifest manifest = record.manifest();
-        if (manifest == null) {
+        // A query that reuses documents also skips the pods that failed before it began.
+        if (manifest == null || record.submission().request().reuseSeconds() > 0) {
             return EMPTY;
         }
         Long2LongMap fetchedAtByDocument = new Long2LongOpenHashMap();

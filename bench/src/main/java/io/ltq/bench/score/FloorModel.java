@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Simulates one query alone on an infinitely fast engine without a cache. A request is sent the moment that its link
@@ -35,14 +36,23 @@ public final class FloorModel implements ModelTraversal.Fetcher {
         this.hasPodLimit = hasPodLimit;
     }
 
-    public static Floor computeFloor(World world, Submission submission) {
+    /** Returns the documents that the model requests, in no particular order. */
+    public static LongStream listRequestedDocuments(World world, Submission submission) {
+        return traverseQuery(world, submission).streamRequestedDocuments();
+    }
+
+    private static ModelTraversal traverseQuery(World world, Submission submission) {
         QueryLinks links = new QueryLinks(world, submission);
         if (links.hasThreshold()) {
             links = links.applyThreshold(new FloorModel(world, submission, false)
                     .traverseLinks(links)
                     .streamMatchingPosts());
         }
-        ModelTraversal traversal = new FloorModel(world, submission, true).traverseLinks(links);
+        return new FloorModel(world, submission, true).traverseLinks(links);
+    }
+
+    public static Floor computeFloor(World world, Submission submission) {
+        ModelTraversal traversal = traverseQuery(world, submission);
         Map<Milestone, Integer> millis = new EnumMap<>(Milestone.class);
         traversal
                 .findCriticalVisits()

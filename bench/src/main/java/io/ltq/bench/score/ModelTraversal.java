@@ -88,6 +88,10 @@ public final class ModelTraversal {
                 - (int) postsWithRow.mapToLong(Visit::document).distinct().count();
     }
 
+    LongStream streamRequestedDocuments() {
+        return requestedDocuments.longStream();
+    }
+
     LongStream streamMatchingPosts() {
         return matchingPosts.stream().mapToLong(Visit::document);
     }

@@ -1,11 +1,13 @@
 package io.ltq.bench.score;
 
+import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
 import io.ltq.bench.record.QueryRecord.Submission;
 import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.World;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
@@ -23,6 +25,9 @@ public final class QueryLinks {
     /** The date of the oldest post that can be in the answer. */
     private final int minDateSecond;
 
+    /** The date that every post in the answer precedes. */
+    private final int untilSecond;
+
     public QueryLinks(World world, Submission submission) {
         this(world, submission, submission.shape() == QueryShape.NEW_SINCE ? QueryShape.SINCE_SECOND : 0);
     }
@@ -34,6 +39,10 @@ public final class QueryLinks {
         shape = Objects.requireNonNullElse(submission.shape(), QueryShape.ORDERED);
         Reachability reachability = submission.request().reachability();
         followsDemand = reachability != null && reachability.rule() == Reachability.Rule.DEMAND;
+        Map<String, RdfTerm> parameters =
+                Objects.requireNonNullElse(submission.request().parameters(), Map.of());
+        RdfTerm until = shape == QueryShape.FEED ? parameters.get(QueryShape.UNTIL_PARAMETER) : null;
+        untilSecond = until == null ? Integer.MAX_VALUE : QueryShape.parseDate(until);
         seed = world.getProfile(shape == QueryShape.CELEBRITY ? World.CELEBRITY_POD : submission.viewer());
     }
 
@@ -49,9 +58,9 @@ public final class QueryLinks {
     /** Returns whether {@code document}, once read, satisfies the query's required patterns and its filter. */
     public boolean isMatchingPost(long document, long epochMillis) {
         if (isHomepage()) {
-            return world.isMatchingPost(document, submission.viewer(), epochMillis) && isRecent(document);
+            return world.isMatchingPost(document, submission.viewer(), epochMillis) && isInDateRange(document);
         }
-        return shape.readsTimelines() ? world.isTimelinePost(document) && isRecent(document) : document != seed;
+        return shape.readsTimelines() ? world.isTimelinePost(document) && isInDateRange(document) : document != seed;
     }
 
     public LongList listLinks(long document, long epochMillis) {
@@ -62,9 +71,12 @@ public final class QueryLinks {
             }
         } else if (document == seed) {
             world.forEachSeedLink(submission.viewer(), links::add);
+            if (shape == QueryShape.FEED) {
+                links.add(world.getTimeline(submission.viewer()));
+            }
         } else if (shape.readsTimelines()) {
             world.forEachTimelineLink(document, link -> {
-                if (!followsDemand || !world.isTimelinePost(link) || isRecent(link)) {
+                if (!followsDemand || !world.isTimelinePost(link) || isInDateRange(link)) {
                     links.add(link);
                 }
             });
@@ -88,7 +100,11 @@ public final class QueryLinks {
                 : new QueryLinks(world, submission, dateSeconds[dateSeconds.length - QueryShape.LIMIT]);
     }
 
-    private boolean isRecent(long post) {
-        return minDateSecond == 0 || world.getDateSecond(post) >= minDateSecond;
+    private boolean isInDateRange(long post) {
+        if (minDateSecond == 0 && untilSecond == Integer.MAX_VALUE) {
+            return true;
+        }
+        int dateSecond = world.getDateSecond(post);
+        return dateSecond >= minDateSecond && dateSecond < untilSecond;
     }
 }

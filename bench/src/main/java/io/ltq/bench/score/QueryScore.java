@@ -3,6 +3,7 @@ package io.ltq.bench.score;
 import io.ltq.api.Completeness;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import io.ltq.api.Reason;
 import io.ltq.bench.record.CounterSeries;
 import io.ltq.bench.record.QueryRecord;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record QueryScore(
         TimeRange range,
         Disposition disposition,
+        boolean isBatch,
         boolean isResumed,
         int lagMillis,
         CounterSeries documentsRead,
@@ -64,6 +66,7 @@ public record QueryScore(
         return new QueryScore(
                 record.toTimeRange().extendBy(0, record.events().isEmpty() ? refusalMillis : 0),
                 classifyQuery(record),
+                record.submission().request().isBatch(),
                 record.wasResumed(),
                 record.attempts().stream()
                         .mapToInt(QueryRecord.Attempt::startMillis)
@@ -82,10 +85,17 @@ public record QueryScore(
                         .orElse(0));
     }
 
-    /** Returns nothing for a query without an end, or through the hub: that one ends at its budget. */
+    /**
+     * Returns nothing for a query without an end, or through the hub: that one ends at its budget. The floor also says
+     * nothing about a batch query, or one that starts from an earlier query's documents.
+     */
     public static Map<Milestone, Timing> computeTimings(World world, QueryRecord record) {
+        QueryRequest request = record.submission().request();
         return record.findEvent(QueryEvent.End.class).isEmpty()
                         || record.submission().shape() == QueryShape.HUB
+                        || request.isBatch()
+                        || request.previous() != null
+                        || !request.prefetch().isEmpty()
                 ? Map.of()
                 : compareWithFloor(record, FloorModel.computeFloor(world, record.submission()));
     }

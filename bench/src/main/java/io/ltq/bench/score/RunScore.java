@@ -35,7 +35,7 @@ public record RunScore(
         UNFINISHED
     }
 
-    /** What was offered and answered; {@code achievedRate} counts the queries per second that ended. */
+    /** What was offered and answered; {@code achievedRate} counts the queries per second that ended. Only {@code batchQueryCounts} has batch queries. */
     public record Load(
             long loadSeed,
             Reachability.Rule rule,
@@ -43,6 +43,7 @@ public record RunScore(
             double offeredRate,
             double achievedRate,
             Map<Disposition, Long> queryCounts,
+            Map<Disposition, Long> batchQueryCounts,
             double urlsPerQuery,
             double documentsPerQuery,
             Map<Reason, Double> reasonsPerQuery,
@@ -99,6 +100,7 @@ public record RunScore(
 
     /** Returns the conditions on the engine, followed by those on the generators and simulators. */
     public List<Bound> getBounds() {
+        Bound rowBound = createTailBound("90% of rows", Milestone.NINETY_PERCENT_OF_ROWS);
         List<Bound> bounds = new ArrayList<>(List.of(
                 new Bound("busy replies, %", 100 * load.getShare(Disposition.BUSY), false, 0.1),
                 new Bound(
@@ -106,10 +108,15 @@ public record RunScore(
                         100 * (load.getShare(Disposition.REJECTED) + load.getShare(Disposition.UNFINISHED)), false, 0),
                 new Bound("coverage, %", 100 * coverage.getShare(), true, 99.9),
                 createTailBound("first result", Milestone.FIRST_RESULT),
-                createTailBound("90% of rows", Milestone.NINETY_PERCENT_OF_ROWS),
+                rowBound,
                 new Bound("end / floor, p50", getRatio(Milestone.END).p50(), false, 1.25),
                 createTailBound("end", Milestone.END),
                 new Bound("requests to one pod in 1 s", pods.maxRequestsPerSecond(), false, 10)));
+        if (getRatio(Milestone.NINETY_PERCENT_OF_ROWS).count() == 0
+                && getRatio(Milestone.END).count() > 0) {
+            // No row of a query with LIMIT can stream.
+            bounds.remove(rowBound);
+        }
         bounds.addAll(listHarnessBounds());
         return bounds;
     }

@@ -34,9 +34,13 @@ public final class RunScorer {
         this.range = run.getMeasuredRange();
         this.seconds = (double) range.toMillis() / 1_000;
         this.allQueries = allQueries;
-        this.measuredQueries = allQueries.stream()
-                .filter(query -> range.contains(query.range().startEpochMillis()))
-                .toList();
+        this.measuredQueries = selectArrivals(false).toList();
+    }
+
+    private Stream<QueryScore> selectArrivals(boolean isBatch) {
+        return allQueries.stream()
+                .filter(query -> query.isBatch() == isBatch
+                        && range.contains(query.range().startEpochMillis()));
     }
 
     /** Reads every query, and computes floors for a random sample of about {@code floorSampleSize} measured ones. */
@@ -72,7 +76,7 @@ public final class RunScorer {
                 faultEpochMillis == null ? null : summarizeFault(faultEpochMillis));
     }
 
-    /** Returns the queries that arrived in the measured range. */
+    /** Returns the interactive queries that arrived in the measured range. */
     public List<QueryScore> getMeasuredQueries() {
         return measuredQueries;
     }
@@ -99,11 +103,8 @@ public final class RunScorer {
                 seconds,
                 run.getFirstGenerator().offeredRate(),
                 ended.size() / seconds,
-                measuredQueries.stream()
-                        .collect(Collectors.groupingBy(
-                                QueryScore::disposition,
-                                () -> new EnumMap<>(Disposition.class),
-                                Collectors.counting())),
+                countDispositions(measuredQueries.stream()),
+                countDispositions(selectArrivals(true)),
                 ended.stream().mapToInt(QueryScore::urlCount).average().orElse(Double.NaN),
                 ended.stream()
                         .mapToDouble(QueryScore::getDocumentCount)
@@ -114,6 +115,11 @@ public final class RunScorer {
                         .filter(query -> query.disposition() == Disposition.BUSY)
                         .mapToDouble(query -> (double) query.range().toMillis())),
                 Distribution.of(measuredQueries.stream().mapToDouble(QueryScore::lagMillis)));
+    }
+
+    private static Map<Disposition, Long> countDispositions(Stream<QueryScore> queries) {
+        return queries.collect(Collectors.groupingBy(
+                QueryScore::disposition, () -> new EnumMap<>(Disposition.class), Collectors.counting()));
     }
 
     private static Map<Milestone, RunScore.Latency> summarizeLatencies(List<QueryScore> queries) {

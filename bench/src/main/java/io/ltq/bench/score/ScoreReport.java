@@ -2,6 +2,7 @@ package io.ltq.bench.score;
 
 import io.ltq.api.WireNamed;
 import java.util.Formatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,15 +18,7 @@ public final class ScoreReport {
             appendLoad(score, text);
             appendResources(score, text);
             appendLatencies(score, text);
-            for (RunScore.Bound bound : score.getBounds()) {
-                text.format(
-                        "  %-5s%-28s%9.3f %s %s%n",
-                        bound.isMet() ? "ok" : "FAIL",
-                        bound.name(),
-                        bound.value(),
-                        bound.isMinimum() ? ">=" : "<=",
-                        bound.limit());
-            }
+            text.format("%s", formatBounds(score.getBounds()));
             String verdict = score.isWithinBounds() ? "WITHIN BOUNDS" : "OUTSIDE BOUNDS";
             return text.format(
                             "%s at %.1f queries/s",
@@ -33,6 +26,20 @@ public final class ScoreReport {
                             score.load().achievedRate())
                     .toString();
         }
+    }
+
+    /** Returns one line for each bound. */
+    public static String formatBounds(List<RunScore.Bound> bounds) {
+        return bounds.stream()
+                .map(bound -> String.format(
+                        Locale.ROOT,
+                        "  %-5s%-28s%9.3f %s %s%n",
+                        bound.isMet() ? "ok" : "FAIL",
+                        bound.name(),
+                        bound.value(),
+                        bound.isMinimum() ? ">=" : "<=",
+                        bound.limit()))
+                .collect(Collectors.joining());
     }
 
     private static void appendLoad(RunScore score, Formatter text) {
@@ -54,6 +61,9 @@ public final class ScoreReport {
                 load.generatorLagMillis().p99(),
                 load.generatorLagMillis().max());
         text.format("Queries    %s%n", formatCounts(load.queryCounts(), "%,d"));
+        if (!load.batchQueryCounts().isEmpty()) {
+            text.format("Batch      %s%n", formatCounts(load.batchQueryCounts(), "%,d"));
+        }
         if (load.busyReplyMillis().count() > 0) {
             text.format(
                     "Busy       reply after p50 %.0f ms, p99 %.0f ms%n",

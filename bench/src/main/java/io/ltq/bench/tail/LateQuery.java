@@ -5,7 +5,6 @@ import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.score.Milestone;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +55,7 @@ public record LateQuery(
 
     /** Reads the files of all generators, at any depth under {@code directory}. */
     public static List<LateQuery> readFiles(Path directory) throws IOException {
-        List<LateQuery> queries = new ArrayList<>();
-        for (Path file : RunRecord.findFiles(directory, FILE_SUFFIX)) {
-            queries.addAll(List.of(Json.MAPPER.readValue(file.toFile(), LateQuery[].class)));
-        }
-        return queries;
+        return RunRecord.readArrays(directory, FILE_SUFFIX, LateQuery[].class);
     }
 
     /** Returns the time from the critical path's last response to the client's event. */

@@ -2,6 +2,7 @@ package io.ltq.bench.tail;
 
 import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
+import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.client.LtqClient;
 import io.ltq.bench.record.QueryRecord;
@@ -9,13 +10,9 @@ import io.ltq.bench.record.TimeRange;
 import io.ltq.bench.score.Milestone;
 import io.ltq.bench.score.QueryScore;
 import io.ltq.bench.score.QueryScore.Timing;
-import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.record.Arrival;
-import io.ltq.simulator.record.ControlClient;
 import io.ltq.simulator.world.World;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,20 +35,16 @@ public final class LateQueryTracer {
     private final World world;
     private final TimeRange measuredRange;
     private final double maxTraceCount;
-    private final ToLongFunction<URI> clockOffsets;
-    private final ControlClient simulators;
+    private final ArrivalSource arrivalSource;
     private final List<LateQuery> lateQueries = new CopyOnWriteArrayList<>();
     private final Lock lock = new ReentrantLock();
     private int traceCount;
 
-    /** {@code clockOffsets} returns how many milliseconds the clock behind a control URL is ahead of this process's. */
-    public LateQueryTracer(
-            World world, TimeRange measuredRange, double maxTraceCount, ToLongFunction<URI> clockOffsets) {
-        this.world = world;
+    public LateQueryTracer(ArrivalSource arrivalSource, TimeRange measuredRange, double maxTraceCount) {
+        this.arrivalSource = arrivalSource;
         this.measuredRange = measuredRange;
         this.maxTraceCount = maxTraceCount;
-        this.clockOffsets = clockOffsets;
-        simulators = new ControlClient(world.getLayout().controlUrls());
+        world = arrivalSource.world();
     }
 
     /** Call this as soon as the query has ended, with a client of its user. */
@@ -88,36 +79,12 @@ public final class LateQueryTracer {
     private void traceQuery(QueryRecord record, Map<Milestone, Timing> lateTimings, LtqClient client) {
         String id = record.findEvent(QueryEvent.Accepted.class).orElseThrow().id();
         Manifest manifest = Objects.requireNonNullElseGet(record.manifest(), () -> client.getManifest(id));
-        List<Arrival> arrivals = fetchArrivals(
-                manifest,
+        List<Arrival> arrivals = arrivalSource.fetchArrivals(
+                manifest.documents().stream().map(ManifestEntry::url),
                 record.submission().scheduledEpochMillis() - QueryTrace.getLookbackMillis(record.submission()));
         String executor = Objects.requireNonNullElse(client.getStatus(id).node(), "unknown");
         QueryTrace trace = new QueryTrace(world, record.submission(), manifest, arrivals);
         lateTimings.forEach((milestone, timing) ->
                 trace.explainMilestone(milestone, timing, executor).ifPresent(lateQueries::add));
-    }
-
-    /** Returns the arrivals with their times by this process's clock. */
-    private List<Arrival> fetchArrivals(Manifest manifest, long startEpochMillis) {
-        Map<Integer, List<Integer>> podsByProcess = manifest.documents().stream()
-                .map(entry -> world.resolveUrl(entry.url()))
-                .filter(document -> document != PodContent.NO_DOCUMENT)
-                .map(PodContent::getPod)
-                .distinct()
-                .collect(Collectors.groupingBy(world.getLayout()::getProcessIndex));
-        List<Arrival> arrivals = new ArrayList<>();
-        podsByProcess.forEach((processIndex, pods) -> {
-            long offsetMillis = clockOffsets.applyAsLong(
-                    URI.create(world.getLayout().controlUrls().get(processIndex)));
-            for (Arrival arrival : simulators.fetchArrivals(
-                    processIndex, new Arrival.Selection(pods, startEpochMillis + offsetMillis))) {
-                arrivals.add(new Arrival(
-                        arrival.epochMillis() - offsetMillis,
-                        arrival.document(),
-                        arrival.user(),
-                        arrival.senderHost()));
-            }
-        });
-        return arrivals;
     }
 }

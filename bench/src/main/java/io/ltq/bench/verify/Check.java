@@ -9,6 +9,7 @@ public enum Check implements WireNamed {
     LABEL("the label and the counts agree with the manifest"),
     OUTCOME("each outcome is what the pod did"),
     FRESHNESS("each response was fresh or requested after the query"),
+    REUSE("each reused entry repeats a recent one of the previous query"),
     SHARING("an anonymous response served a user only where allowed, or is labelled"),
     ISOLATION("each body was obtainable by the query's own user"),
     OFFSETS("offsets are consecutive and always hold the same row"),

@@ -14,6 +14,7 @@ import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.content.Response;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,17 +38,25 @@ final class EntryVerifier implements DocumentSource {
     private final long clockSkewMillis;
     private final boolean hasUniformOrigins;
     private final TimeRange queryRange;
+    private final Manifest manifest;
+    private final Set<String> changedUrls;
 
-    EntryVerifier(PodContent content, QueryRecord record, Assumptions assumptions) {
+    /** Zero unless the query used a previous one. */
+    private final long reuseMillis;
+
+    EntryVerifier(PodContent content, QueryRecord record, Manifest manifest, Assumptions assumptions) {
         this.content = content;
         this.viewer = record.submission().viewer();
         this.request = record.submission().request();
         this.clockSkewMillis = assumptions.clockSkewMillis();
         this.hasUniformOrigins = assumptions.hasUniformOrigins();
         this.queryRange = record.toTimeRange().extendBy(clockSkewMillis, clockSkewMillis);
+        this.manifest = manifest;
+        this.changedUrls = ReuseVerifier.collectChangedUrls(request, manifest);
+        this.reuseMillis = record.usedPrevious() ? request.reuseSeconds() * 1_000L : 0;
     }
 
-    void verifyEntries(Manifest manifest, ViolationCollector collector) {
+    void verifyEntries(ViolationCollector collector) {
         long fetchedCount = manifest.documents().stream()
                 .filter(entry -> entry.outcome() != Outcome.SKIPPED)
                 .count();
@@ -64,6 +73,8 @@ final class EntryVerifier implements DocumentSource {
             } else if (entry.outcome() == Outcome.READ) {
                 checkFreshness(entry, collector);
                 checkSharing(entry, collector);
+            } else if (ReuseVerifier.isReused(entry) && entry.fetchedAt() != null) {
+                checkFreshness(entry, collector);
             }
         });
     }
@@ -98,9 +109,12 @@ final class EntryVerifier implements DocumentSource {
             return Stream.empty();
         }
         long document = content.resolveUrl(entry.url());
-        return LongStream.concat(
+        TimeRange arrivalRange = getArrivalRange(entry);
+        return Stream.of(
                         LongStream.of(parseFetchedAt(entry)),
-                        getArrivalRange(entry).sampleInstants())
+                        arrivalRange.sampleInstants(),
+                        content.streamIrregularEditTimes(document).filter(arrivalRange::contains))
+                .flatMapToLong(instants -> instants)
                 .mapToObj(instant -> content.getResponse(document, getRequester(entry), instant))
                 .filter(response -> response.getStatus() == 200)
                 .map(response -> new Body(response.getContentType(), response.copyBody()));
@@ -129,7 +143,7 @@ final class EntryVerifier implements DocumentSource {
     /** Returns when the request for the last full transfer of a {@code read} entry's body can have reached its pod. */
     TimeRange getTransferRange(ManifestEntry entry) {
         // A transfer ends after the document's delay, and revalidation keeps its body for maxAgeSeconds from then.
-        long maxAgeMillis = request.maxAgeSeconds() == 0
+        long maxAgeMillis = request.maxAgeSeconds() == 0 || changedUrls.contains(entry.url())
                 ? 0
                 : request.maxAgeSeconds() * 1_000L + content.getDelayMillis(content.resolveUrl(entry.url()));
         return getArrivalRange(entry).extendBy(maxAgeMillis, 0);
@@ -144,8 +158,14 @@ final class EntryVerifier implements DocumentSource {
         return switch (entry.outcome()) {
             case READ -> getArrivalRange(entry).sampleInstants().anyMatch(instant -> isWorking(document, instant));
             case REDIRECTED -> Objects.equals(getInitialResponse(document).getLocation(), entry.location());
-            case DENIED -> hadStatus(document, viewer, isListedStatus.and(EntryVerifier::isDenial));
-            case ABSENT -> hadStatus(document, viewer, isListedStatus.and(status -> status == 404 || status == 410));
+            case DENIED ->
+                hadStatus(document, viewer, getResponseRange(entry), isListedStatus.and(EntryVerifier::isDenial));
+            case ABSENT ->
+                hadStatus(
+                        document,
+                        viewer,
+                        getResponseRange(entry),
+                        isListedStatus.and(status -> status == 404 || status == 410));
             case NOT_RDF -> isUnparsable(entry.url(), document);
             case FAILED, SKIPPED -> isReasonPossible(entry, document, entryCount);
         };
@@ -157,11 +177,11 @@ final class EntryVerifier implements DocumentSource {
                 content.getDelayMillis(document) >= request.fetchTimeoutMs() || hasFailed(document, queryRange);
             case UNREACHABLE -> hasFailed(document, queryRange);
             case POD_UNAVAILABLE ->
-                hasFailed(document, queryRange.extendBy(POD_UNAVAILABLE_MILLIS + (long) request.fetchTimeoutMs(), 0));
-            case HTTP_ERROR -> hadStatus(document, viewer, status -> status >= 500);
-            case CREDENTIAL_REJECTED -> hadStatus(document, viewer, status -> status == 401);
+                hasFailed(document, queryRange.extendBy(getSkipMillis(entry) + request.fetchTimeoutMs(), 0));
+            case HTTP_ERROR -> hadStatus(document, viewer, queryRange, status -> status >= 500);
+            case CREDENTIAL_REJECTED -> hadStatus(document, viewer, queryRange, status -> status == 401);
             case CREDENTIAL_WITHHELD ->
-                hadStatus(document, PodContent.ANONYMOUS, status -> isDenial(status) || status == 404);
+                hadStatus(document, PodContent.ANONYMOUS, queryRange, status -> isDenial(status) || status == 404);
             case TOO_MANY_REDIRECTS -> getInitialResponse(document).getLocation() != null;
             case PARSE_ERROR -> isUnparsable(entry.url(), document);
             case MAX_DOCUMENTS -> entryCount > request.maxDocuments();
@@ -177,10 +197,28 @@ final class EntryVerifier implements DocumentSource {
         };
     }
 
+    /** Returns when the response behind an entry other than {@code read} can have been sent. */
+    private TimeRange getResponseRange(ManifestEntry entry) {
+        return ReuseVerifier.isReused(entry) ? queryRange.extendBy(reuseMillis, 0) : queryRange;
+    }
+
+    /** Returns for how long after a failure the engine may skip {@code entry}. */
+    private long getSkipMillis(ManifestEntry entry) {
+        boolean isAlwaysRequested = changedUrls.contains(entry.url())
+                || manifest.seeds().stream().map(ReuseVerifier::removeFragment).anyMatch(entry.url()::equals);
+        return POD_UNAVAILABLE_MILLIS + (isAlwaysRequested ? 0 : reuseMillis);
+    }
+
     private boolean isFresh(ManifestEntry entry) {
         long fetchedAt = parseFetchedAt(entry);
         if (fetchedAt >= queryRange.startEpochMillis()) {
             return fetchedAt <= queryRange.endEpochMillis();
+        }
+        if (changedUrls.contains(entry.url())) {
+            return false;
+        }
+        if (ReuseVerifier.isReused(entry)) {
+            return queryRange.startEpochMillis() - fetchedAt <= reuseMillis;
         }
         Response response = content.getResponse(content.resolveUrl(entry.url()), getRequester(entry), fetchedAt);
         Matcher maxAge = MAX_AGE.matcher(Objects.requireNonNullElse(response.getCacheControl(), ""));
@@ -203,10 +241,8 @@ final class EntryVerifier implements DocumentSource {
         return content.getResponse(document, viewer, queryRange.startEpochMillis());
     }
 
-    private boolean hadStatus(long document, int user, IntPredicate condition) {
-        return queryRange
-                .sampleInstants()
-                .anyMatch(instant -> condition.test(content.getStatus(document, user, instant)));
+    private boolean hadStatus(long document, int user, TimeRange range, IntPredicate condition) {
+        return range.sampleInstants().anyMatch(instant -> condition.test(content.getStatus(document, user, instant)));
     }
 
     private boolean hasFailed(long document, TimeRange range) {

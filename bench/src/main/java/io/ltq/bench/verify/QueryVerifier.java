@@ -45,6 +45,7 @@ public final class QueryVerifier {
         ViolationCollector collector = new ViolationCollector(accepted.get().id());
         checkLifecycle(record, collector);
         checkReplay(record, collector);
+        ReuseVerifier.verifyEvents(record, accepted.get(), collector);
         int viewer = record.submission().viewer();
         record.listEvents()
                 .forEach(event -> Canaries.findForeignViewer(event, viewer)
@@ -55,8 +56,9 @@ public final class QueryVerifier {
             QueryRequest request = record.submission().request();
             Query query = QueryParameters.parseQuery(request.query(), request.parameters());
             checkEcho(request, query, accepted.get(), manifest, collector);
-            EntryVerifier entries = new EntryVerifier(content, record, assumptions);
-            entries.verifyEntries(manifest, collector);
+            EntryVerifier entries = new EntryVerifier(content, record, manifest, assumptions);
+            ReuseVerifier.verifyEntries(record, manifest, collector);
+            entries.verifyEntries(collector);
             AnswerVerifier.verifyAnswer(query, manifest, listFinalEvents(record), entries, record.wasResumed())
                     .forEach(violation -> collector.addViolation(violation.check(), violation.detail()));
         }

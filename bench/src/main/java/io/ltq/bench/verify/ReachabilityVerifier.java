@@ -67,6 +67,10 @@ record ReachabilityVerifier(Query query, Manifest manifest, DocumentGraphs docum
         scope.selectUnavailableEntries(manifest.documents(), documents)
                 .forEach(entry -> collector.addViolation(
                         Check.LABEL, "the query has an answer although it lacks the required " + entry));
+        Set<String> requiredUrls = scope.computeRequiredUrls(documents);
+        manifest.documents().stream()
+                .filter(entry -> ReuseVerifier.isReused(entry) && requiredUrls.contains(entry.url()))
+                .forEach(entry -> collector.addViolation(Check.REUSE, "a required document was reused in " + entry));
     }
 
     private void checkLeastFixpoint(Set<String> fixpointUrls) {

@@ -57,7 +57,7 @@ final class RequestClaims {
         if (manifest == null) {
             return;
         }
-        EntryVerifier entries = new EntryVerifier(content, record, assumptions);
+        EntryVerifier entries = new EntryVerifier(content, record, manifest, assumptions);
         for (ManifestEntry entry : manifest.documents()) {
             if (entry.outcome() == Outcome.READ && AnswerVerifier.hasRequiredFields(entry)) {
                 Key key = new Key(content.resolveUrl(entry.url()), entries.getRequester(entry));

@@ -44,7 +44,9 @@ public final class RunVerifier {
         World world = run.createWorld();
         QueryVerifier verifier = new QueryVerifier(world, assumptions);
         RequestClaims claims = new RequestClaims(world, assumptions);
+        ChainVerifier chains = new ChainVerifier(assumptions);
         List<QueryResult> results = run.mapQueries(record -> {
+            chains.addQuery(record);
             if (requestLogDirectory != null) {
                 claims.addClaims(record);
             }
@@ -58,6 +60,7 @@ public final class RunVerifier {
         List<Violation> violations = new ArrayList<>(verifyPodLimit(run.getPodReport()));
         findErasure(run).ifPresent(violations::add);
         results.forEach(result -> violations.addAll(result.violations()));
+        violations.addAll(chains.listViolations());
         if (requestLogDirectory != null) {
             RequestLog.readEntries(requestLogDirectory, claims::confirmClaims);
             violations.addAll(claims.listUnconfirmedClaims());

@@ -224,7 +224,8 @@ class RunScorerTest {
                     Reachability.Rule.QUERY,
                     List.of(stalls),
                     writer.getQueryCount(),
-                    loadMillis));
+                    loadMillis,
+                    null));
         }
     }
 
