@@ -14,7 +14,7 @@ public record QueryDelay(long totalMs, Map<Cause, Long> msByCause) {
 
     /** What held a query up. */
     public enum Cause implements WireNamed {
-        /** A failover, a handover, a slow or full peer, or a wait for a connection to a pod server. */
+        /** A failover, a handover, a slow or full peer, or a wait for a body buffer or at a node's connection limit. */
         CLUSTER,
         /** The standing queues of an overloaded cluster. */
         OVERLOAD,

@@ -18,10 +18,12 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The effect of a wait for a connection or a body buffer on deadlines and on admission. */
 class PoolDelayTest extends LoopbackFixture {
@@ -43,6 +45,22 @@ class PoolDelayTest extends LoopbackFixture {
                 .as("concurrent waits count once")
                 .isLessThan(System.nanoTime() - startNanos);
         assertThat(session.hasPoolDelay()).isTrue();
+    }
+
+    /** The requests wait for the server to accept connections, or for the connections that its slow responses occupy. */
+    @ParameterizedTest
+    @ValueSource(ints = {64, 10_000})
+    void extendsNoDeadlineForServerThatBlocksItsEventLoop(int maxConnectionCount) {
+        setLimits(10_000, maxConnectionCount);
+        TestServer server = startServer(Protocol.HTTP_1, call -> {
+            LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+            call.sendTurtle();
+        });
+        FetchSession session = requestDocuments(server);
+
+        await().atMost(30, SECONDS).until(() -> server.calls.size() >= 400);
+
+        assertThat(session.getFaultDelayNanos()).isZero();
     }
 
     @Test
@@ -100,7 +118,7 @@ class PoolDelayTest extends LoopbackFixture {
         assertThat(sessions.get(0).getFaultDelayNanos()).isZero();
     }
 
-    /** The wait after the server's reaction is 1.5 s, so the rest of the delay is from before it. It excludes the server's silence. */
+    /** The wait after the server's reaction is 1.5 s. No owner would have had a response before that reaction. */
     @Test
     void extendsDeadlineWhileRequestWaitsBehindThoseOfAFormerOwner() throws Exception {
         addFormerOwner();
@@ -108,16 +126,15 @@ class PoolDelayTest extends LoopbackFixture {
         try (ServerSocket pausedServer = new ServerSocket(0, 50, NetUtil.LOCALHOST4)) {
             String origin = "http://127.0.0.1:" + pausedServer.getLocalPort();
             setPodOrigins(List.of(origin));
-            long startNanos = System.nanoTime();
             startQuery(List.of(origin + "/pod/doc"), null);
 
-            Thread.sleep(6000);
+            Thread.sleep(3000);
+            long resumedNanos = System.nanoTime();
             Thread resumedServer = new Thread(() -> closeConnections(pausedServer));
             resumedServer.start();
 
-            await().atMost(30, SECONDS).until(() -> sessions.get(0).getFaultDelayNanos() > MILLISECONDS.toNanos(2500));
-            assertThat(sessions.get(0).getFaultDelayNanos())
-                    .isLessThan(System.nanoTime() - startNanos - MILLISECONDS.toNanos(500));
+            await().atMost(30, SECONDS).until(() -> sessions.get(0).getFaultDelayNanos() > SECONDS.toNanos(1));
+            assertThat(sessions.get(0).getFaultDelayNanos()).isLessThan(System.nanoTime() - resumedNanos);
         }
     }
 

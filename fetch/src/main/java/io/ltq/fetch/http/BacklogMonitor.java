@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.BacklogExtent;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.http.congestion.PoolBacklog;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -56,7 +57,7 @@ final class BacklogMonitor {
                 : MAX_UNREGULATED_WAITING_COUNT / monitoredPools.size();
         for (OriginPool pool : List.copyOf(monitoredPools)) {
             reviewExchanges(
-                    pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByPool(pool, nowNanos), nowNanos);
+                    pool, pool.getWaitingCount() <= maxExcusedCount && isLimitedByNode(pool, nowNanos), nowNanos);
             pool.acceptProbe.reviewConnections(nowNanos);
             pool.releaseIdleConnections(nowNanos);
             pool.removeIfUnused();
@@ -80,9 +81,15 @@ final class BacklogMonitor {
         });
     }
 
-    /** Returns false for an origin that holds connections or attempts and does not respond: that wait is its own fault. */
-    private static boolean isLimitedByPool(OriginPool pool, long nowNanos) {
-        return pool.evidence.isResponding(nowNanos) || pool.getEstablishedCount() + pool.opener.getAttemptCount() == 0;
+    /**
+     * Returns whether {@code pool} waits because other origins have exhausted the node's connection limit. Any other wait is due
+     * to its own server, which accepts or answers slowly or not at all, and extends no deadline.
+     */
+    private boolean isLimitedByNode(OriginPool pool, long nowNanos) {
+        int heldCount = pool.getEstablishedCount() + pool.opener.getAttemptCount();
+        int maxShareCount = Math.max(SendAuthority.POD_PERMIT_COUNT, client.getBusyCount() / 2);
+        return pool.opener.wasRecentlyRefused(nowNanos)
+                && (heldCount == 0 || (pool.evidence.isResponding(nowNanos) && heldCount <= maxShareCount));
     }
 
     /** A pool that is still growing has none; one that has not caught up after a silence is limited by its server. */

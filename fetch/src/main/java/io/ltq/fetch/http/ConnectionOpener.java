@@ -42,6 +42,7 @@ final class ConnectionOpener {
     private int maxStepCount;
 
     private long lastFailureNanos = -TRANSIT_NANOS;
+    private long lastRefusalNanos = -LATE_NANOS;
     private long lastEstablishedNanos = -1;
 
     ConnectionOpener(OriginPool pool, PodHttpClient client) {
@@ -60,9 +61,11 @@ final class ConnectionOpener {
         int limit =
                 Math.min(acceptLimit, pacer.getAttemptLimit(pool.getEstablishedCount(), client.connectingPoolCount));
         for (int count = Math.min(neededCount, limit) - activeCount; count > 0 && pool.getWaitingCount() > 0; count--) {
-            if (client.clock.getNanos() < lastFailureNanos + TICK_NANOS
-                    || !client.tryReserveConnection(
-                            pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
+            if (client.clock.getNanos() < lastFailureNanos + TICK_NANOS) {
+                return false;
+            }
+            if (!client.tryReserveConnection(pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
+                lastRefusalNanos = client.clock.getNanos();
                 return false;
             }
             long nowNanos = client.clock.updateTime();
@@ -74,6 +77,11 @@ final class ConnectionOpener {
             new Attempt(nowNanos).startConnecting();
         }
         return neededCount <= acceptLimit;
+    }
+
+    /** Returns whether the node's connection limit has prevented an attempt in the last second, or is reached now. */
+    boolean wasRecentlyRefused(long nowNanos) {
+        return nowNanos - lastRefusalNanos < LATE_NANOS || client.isNearLimit();
     }
 
     /** Returns for how long attempts have made no progress while the origin has sent nothing, less the tolerated transit time. */

@@ -31,7 +31,6 @@ final class HeldExchanges {
     private @Nullable ReadProbe probe;
     private long lastHeldNanos;
     private long lastReviewNanos;
-    private long silenceNanos;
     private long releaseNanos = NEVER;
 
     HeldExchanges(PodHttpClient client, OriginRules rules) {
@@ -50,15 +49,13 @@ final class HeldExchanges {
             exchanges.forEach(exchange -> exchange.onPoolDelay(nowNanos - lastReviewNanos));
         } else if (hasServerReacted()) {
             cancelProbe();
-            // The wait that did not count toward the fetch timeout extends deadlines only if the server reacts.
-            exchanges.forEach(exchange -> exchange.onPoolDelay(Math.max(0, exchange.getWaitNanos() - silenceNanos)));
             // A server that has just resumed reads the former owner's requests now, and the next owner may add its own.
             boolean wasSilent = nowNanos - startNanos > 2 * FORWARDING_BOUND_NANOS;
             releaseNanos = nowNanos + (wasSilent ? FORWARDING_BOUND_NANOS + WINDOW_NANOS : 0);
         }
         List<Exchange> candidates = List.copyOf(exchanges);
         exchanges.clear();
-        silenceNanos = measureSilenceNanos(nowNanos);
+        long silenceNanos = measureSilenceNanos(nowNanos);
         lastReviewNanos = nowNanos;
         if (releaseNanos != NEVER && nowNanos >= releaseNanos) {
             candidates.forEach(client::addToPool);

@@ -61,11 +61,7 @@ abstract class SentRequest implements Exchange.Handle {
         if (!isConfirmed()) {
             evidence.seekConfirmation(this, nowNanos);
         }
-        long queuedNanos = evidence.getQueuedUntilNanos(nowNanos) - lastProgressNanos;
-        if (queuedNanos > 0) {
-            lastProgressNanos += queuedNanos;
-            exchange.onPoolDelay(queuedNanos);
-        }
+        lastProgressNanos = Math.max(lastProgressNanos, evidence.getQueuedUntilNanos(nowNanos));
         if (isConfirmed()) {
             long arrivalNanos =
                     confirmedNanos - (acknowledgedPromptly ? SendAuthority.FORWARDING_BOUND_NANOS : TRANSIT_NANOS);
