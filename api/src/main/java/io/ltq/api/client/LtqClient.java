@@ -320,7 +320,7 @@ public final class LtqClient {
         private Duration responseTimeout = Duration.ofSeconds(5);
         private Duration silenceTimeout = Duration.ofMillis(1500);
         private Duration retryTimeout = Duration.ofSeconds(60);
-        private Duration busyTimeout = Duration.ZERO;
+        private Duration busyTimeout = Duration.ofSeconds(10);
         private @Nullable HttpClient httpClient;
 
         private Builder(List<URI> servers) {
@@ -368,7 +368,7 @@ public final class LtqClient {
             return this;
         }
 
-        /** Sets how long a submission backs off and retries on {@code busy}. By default {@code busy} is thrown at once. */
+        /** Sets how long a submission backs off and retries on {@code busy}, 10 s by default. Zero throws at once. */
         public Builder setBusyTimeout(Duration busyTimeout) {
             this.busyTimeout = busyTimeout;
             return this;

@@ -355,7 +355,7 @@ class LtqClientTest {
         replies.addAll(List.of(
                 createProblem(ErrorCode.BUSY), createProblem(ErrorCode.BUSY), new Reply(201, ACCEPTED + END, false)));
 
-        LtqClient defaultClient = builder.setBusyTimeout(Duration.ofSeconds(10)).build();
+        LtqClient defaultClient = builder.build();
 
         assertThatThrownBy(() -> builder.setBusyTimeout(Duration.ZERO).build().submitQuery(QUERY))
                 .isInstanceOfSatisfying(
