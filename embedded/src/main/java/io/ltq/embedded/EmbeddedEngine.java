@@ -52,6 +52,7 @@ public final class EmbeddedEngine implements AutoCloseable {
     private final PodFetcher fetcher;
     private final QueryEngine engine;
     private final Set<QueryHandle> runningQueries = ConcurrentHashMap.newKeySet();
+    private final RecentQueries recentQueries = new RecentQueries();
     private boolean closed;
 
     /** Creates an engine that reads public HTTPS origins and sends no bearer token. */
@@ -82,7 +83,8 @@ public final class EmbeddedEngine implements AutoCloseable {
             stopEventLoops();
             throw e;
         }
-        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, parsers);
+        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, parsers)
+                .withPodKeys(fetcher::findPodKey);
     }
 
     /**
@@ -104,10 +106,13 @@ public final class EmbeddedEngine implements AutoCloseable {
         }
         String id = UUID.randomUUID().toString();
         // Nothing here says which queries share a user, so each is a user of its own.
-        Caller caller = new Caller(id, credential);
-        QueryHandle query = engine.startQuery(preparedQuery, id, caller, QueryLog.DISCARDING)
+        Caller caller = new Caller(id, credential, Caller.computeReuseScope(null, null, credential));
+        QueryHandle previous =
+                recentQueries.findQuery(preparedQuery.getRequest().previous());
+        QueryHandle query = engine.startQuery(preparedQuery, id, caller, QueryLog.DISCARDING, previous)
                 .join();
         runningQueries.add(query);
+        recentQueries.addQuery(query);
         query.getStopFuture().thenRun(() -> runningQueries.remove(query));
         return new EmbeddedQuery(query);
     }
@@ -121,6 +126,7 @@ public final class EmbeddedEngine implements AutoCloseable {
         closed = true;
         runningQueries.forEach(QueryHandle::cancelQuery);
         runningQueries.forEach(query -> query.getStopFuture().join());
+        recentQueries.removeAllQueries();
         fetcher.close();
         parsers.shutdown();
         stopEventLoops();

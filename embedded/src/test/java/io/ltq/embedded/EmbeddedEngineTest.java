@@ -130,6 +130,24 @@ class EmbeddedEngineTest {
     }
 
     @Test
+    void reusesDocumentsOfPreviousQueryWithSameCredential() {
+        QueryRequest.Builder request = newRequestBuilder(
+                        "SELECT * { <" + simulator.getWorld().getEndlessPageUrl(World.CELEBRITY_POD) + "> ?p ?o }")
+                .setRetainDocuments(true);
+        QueryEvent.Accepted first = (QueryEvent.Accepted)
+                readEvents(engine.submitQuery(request.build())).get(0);
+        request.setPrevious(first.id()).setReuseSeconds(3_600);
+
+        assertThat(readEvents(engine.submitQuery(request.build())))
+                .last()
+                .hasFieldOrPropertyWithValue("reusedCount", 1);
+        request.setPodCredential(new PodCredential.Withheld());
+        assertThat(readEvents(engine.submitQuery(request.build())))
+                .first()
+                .hasFieldOrPropertyWithValue("previousUsed", false);
+    }
+
+    @Test
     void rejectsInvalidQueryOnSubmission() {
         assertThatThrownBy(() -> engine.submitQuery(newRequestBuilder("SELECT").build()))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_QUERY);

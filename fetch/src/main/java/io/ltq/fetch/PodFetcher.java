@@ -135,6 +135,12 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
                 || router.getLocator().getRules(parsed.getOrigin()).blocked();
     }
 
+    /** Returns the URL prefix of the pod of {@code url}, as far as the policy determines it. */
+    public String findPodKey(String url) {
+        DocumentUrl parsed = DocumentUrl.parse(url);
+        return parsed == null ? url : router.getLocator().locatePod(parsed).podKey();
+    }
+
     public long getCount(FetchCounter counter) {
         long count = 0;
         for (FetchLoop loop : router.getLoops()) {

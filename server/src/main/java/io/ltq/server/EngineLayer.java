@@ -81,11 +81,12 @@ public final class EngineLayer {
                 time));
         engineConfig = config.engine();
         engine = new QueryEngine(
-                engineConfig,
-                new ClientCredentialsFetcher(fetcher, time),
-                time,
-                () -> admission.join().controller().selectEventLoop(),
-                threads.parsers());
+                        engineConfig,
+                        new ClientCredentialsFetcher(fetcher, time),
+                        time,
+                        () -> admission.join().controller().selectEventLoop(),
+                        threads.parsers())
+                .withPodKeys(podFetcher::findPodKey);
     }
 
     public QueryEngine getEngine() {

@@ -71,6 +71,10 @@ final class NodeMetrics implements AutoCloseable {
                 "ltq.queries.running.bytes",
                 "Estimated heap of running queries",
                 () -> engine.getStatistics().getRetainedBytes());
+        addGauge(
+                "ltq.documents.retained.bytes",
+                "Estimated heap of the documents that queries retain for later ones",
+                () -> engine.getStatistics().getRetainedDocumentBytes());
         addGauge("ltq.queries.ended.bytes", "Estimated heap of cached ended queries", localQueries::getEndedBytes);
     }
 

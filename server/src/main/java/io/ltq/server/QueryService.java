@@ -59,8 +59,8 @@ final class QueryService implements AutoCloseable {
 
     /** Creates the endpoints once, and returns the function that adds them to a router. */
     Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder, KeyRegistry keys) {
-        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, forwarder);
         QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
+        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, directory, forwarder);
         Consumer<Router> queryRoutes = new QueryEndpoints(
                 authenticator, submitter, new QueryRouter(directory, forwarder, authenticator), keys)::addRoutes;
         return queryRoutes

@@ -57,7 +57,8 @@ class QueryApiTest {
         Reply events = CLIENT.get(path + "/results?offset=0", "Accept", "text/event-stream", "Last-Event-ID", "3");
         assertThat(events.getHeader("Content-Type")).isEqualTo("text/event-stream");
         assertThat(events.body())
-                .matches("data: .*accepted.*\n\nid: 4\ndata: .*\"offset\":4.*\n\ndata: .*\"end\".*\n\n");
+                .matches(
+                        "data: .*accepted.*\n\nid: 4\ndata: .*\"offset\":4.*\n\ndata: .*\"settled\".*\n\ndata: .*\"end\".*\n\n");
         CLIENT.get(path + "/results?offset=-1").assertProblem(ErrorCode.INVALID_REQUEST, "offset");
     }
 

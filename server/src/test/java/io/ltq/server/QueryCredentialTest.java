@@ -201,7 +201,7 @@ class QueryCredentialTest {
     void findsNoCredentialInTheNameOfASignedInUser() {
         String owner = Identity.ANONYMOUS.bindTo(FIRST).owner();
 
-        QueryHeader header = new QueryHeader(owner, selectValues("3").build(), true, null, 0, "");
+        QueryHeader header = new QueryHeader(owner, selectValues("3").build(), true, null, 0, "", null);
 
         assertThat(header.isOwnedBy("https://id.invalid bob," + owner)).isFalse();
     }
@@ -286,7 +286,7 @@ class QueryCredentialTest {
     void recognizesTheOwnerThatVersion020LoggedForAKey() {
         String loggedOwner = "credential " + Hashing.sha256().hashString("\"key secret null\"", UTF_8);
 
-        QueryHeader header = new QueryHeader(loggedOwner, selectValues("3").build(), true, null, 0, "");
+        QueryHeader header = new QueryHeader(loggedOwner, selectValues("3").build(), true, null, 0, "", null);
 
         for (String secret : List.of("secret", "other")) {
             Identity identity = Identity.ANONYMOUS.bindTo(new PodCredential.Dpop("token", Map.of("d", secret)));

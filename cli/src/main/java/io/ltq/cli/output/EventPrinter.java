@@ -71,6 +71,9 @@ public final class EventPrinter {
                 end.rowCount() == 1 ? "row" : "rows",
                 elapsedSeconds,
                 formatCounts(end.counts()));
+        if (end.reusedCount() != null) {
+            status.printf(Locale.ROOT, "Reused from the previous query: %,d.%n", end.reusedCount());
+        }
         if (end.status() == Completeness.PARTIAL) {
             status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
         }

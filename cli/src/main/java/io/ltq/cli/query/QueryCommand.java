@@ -114,6 +114,10 @@ public final class QueryCommand implements Callable<Integer> {
         String token = serverOptions.readToken();
         QueryRequest request = requestOptions.createRequest(
                 credential == null && token != null ? new PodCredential.Bearer(token) : credential);
+        if (request.previous() != null || request.retainDocuments()) {
+            throw new IllegalArgumentException(
+                    "--previous and --retain-documents need --server; this process keeps no query");
+        }
         try (EmbeddedEngine engine = new EmbeddedEngine(
                 fetchOptions.toPolicy(), fetchOptions.toConfig(), EngineConfig.DEFAULT, requestRates)) {
             EmbeddedQuery query = engine.submitQuery(request);

@@ -1,6 +1,7 @@
 package io.ltq.cli.query;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryPriority;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reachability;
@@ -9,9 +10,11 @@ import io.ltq.cli.TextFiles;
 import io.ltq.engine.rdf.TermEncoding;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.jena.query.Query;
 import org.apache.jena.query.QueryException;
 import org.apache.jena.query.QueryFactory;
@@ -117,6 +120,56 @@ final class RequestOptions {
             description = "The size of previews in ndjson output (default: " + QueryRequest.DEFAULT_PREVIEW_ROWS + ").")
     private @Nullable Integer previewRows;
 
+    @Option(
+            names = "--prefetch",
+            split = SettingsProvider.URL_SEPARATOR,
+            hideParamSyntax = true,
+            paramLabel = "URL",
+            description = "Request this at once, in case the rule reaches it; repeatable.")
+    private List<String> prefetch = new ArrayList<>();
+
+    @Option(
+            names = "--prefetch-file",
+            paramLabel = "FILE",
+            description = "Prefetch the URLs in this file, one per line.")
+    private @Nullable Path prefetchFile;
+
+    @Option(names = "--retain-documents", description = "With --server: let later queries reuse this one's documents.")
+    private boolean retainDocuments;
+
+    @Option(
+            names = "--previous",
+            paramLabel = "ID",
+            description = "With --server: reuse or prefetch this earlier query's documents.")
+    private @Nullable String previous;
+
+    @Option(
+            names = "--reuse-seconds",
+            paramLabel = "S",
+            description = "The greatest age of a reused document (default: 0).")
+    private @Nullable Integer reuseSeconds;
+
+    @Option(
+            names = "--changed",
+            split = SettingsProvider.URL_SEPARATOR,
+            hideParamSyntax = true,
+            paramLabel = "URL",
+            description = "Read this document past every cache; repeatable.")
+    private @Nullable List<String> changed;
+
+    @Option(
+            names = "--settle-ms",
+            paramLabel = "MS",
+            description = "The age from which a request does not delay the settled event (default: "
+                    + QueryRequest.DEFAULT_SETTLE_MS + ").")
+    private @Nullable Integer settleMs;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "PRIORITY",
+            description = "interactive (default), or batch to yield to such queries.")
+    private @Nullable QueryPriority priority;
+
     QueryRequest createRequest(@Nullable PodCredential credential) {
         // No line break follows, so that syntax errors keep their line numbers.
         String prologue = base == null ? "" : "BASE <" + base + "> ";
@@ -133,7 +186,20 @@ final class RequestOptions {
                 .setMaxAgeSeconds(maxAgeSeconds)
                 .setPreviewRows(previewRows)
                 .setPodCredential(credential)
+                .setPrefetch(listPrefetchUrls())
+                .setRetainDocuments(retainDocuments)
+                .setPrevious(previous)
+                .setReuseSeconds(reuseSeconds)
+                .setChanged(changed)
+                .setSettleMs(settleMs)
+                .setPriority(priority)
                 .build();
+    }
+
+    private List<String> listPrefetchUrls() {
+        String text = prefetchFile == null ? "" : TextFiles.readText(prefetchFile);
+        return Stream.concat(prefetch.stream(), text.lines().map(String::strip).filter(line -> !line.isEmpty()))
+                .toList();
     }
 
     private @Nullable Map<String, RdfTerm> parseParameters(String query) {

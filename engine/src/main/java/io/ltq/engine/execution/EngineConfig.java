@@ -47,6 +47,11 @@ public record EngineConfig(
         return maxQueryMemoryBytes / QUERY_BYTES_PER_ROW_BYTE;
     }
 
+    /** Returns the bound on the documents that queries retain for later ones. */
+    long getMaxRetainedDocumentBytes() {
+        return maxTotalMemoryBytes / 5;
+    }
+
     /** Returns the bound on all bodies that wait for a parser. */
     long getMaxUnparsedBytes() {
         return Math.min(maxTotalMemoryBytes / 3, maxQueryMemoryBytes);

@@ -1,6 +1,7 @@
 package io.ltq.engine.execution;
 
 import io.ltq.engine.traversal.loading.LoaderResources;
+import io.ltq.engine.traversal.refresh.RetentionBudget;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -15,8 +16,10 @@ public final class EngineStatistics {
     final LongAdder parserWaitNanos = new LongAdder();
 
     private final LoaderResources loaderResources;
+    private final RetentionBudget retentionBudget;
 
-    EngineStatistics(LoaderResources loaderResources) {
+    EngineStatistics(LoaderResources loaderResources, RetentionBudget retentionBudget) {
+        this.retentionBudget = retentionBudget;
         this.loaderResources = loaderResources;
     }
 
@@ -27,6 +30,11 @@ public final class EngineStatistics {
     /** Returns the estimated heap of the running queries. */
     public long getRetainedBytes() {
         return retainedBytes.get();
+    }
+
+    /** Returns the estimated heap of the documents that queries retain for later ones. */
+    public long getRetainedDocumentBytes() {
+        return retentionBudget.getUsedBytes();
     }
 
     /** Returns the total since the engine was created. */

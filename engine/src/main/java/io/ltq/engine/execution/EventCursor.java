@@ -2,7 +2,6 @@ package io.ltq.engine.execution;
 
 import io.ltq.api.QueryEvent;
 import java.lang.ref.WeakReference;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's position in the event stream of a query. Confined to that reader's thread. */
@@ -14,6 +13,7 @@ public final class EventCursor {
     private int nextOffset;
     private boolean acceptedRead;
     private boolean progressRequested;
+    private boolean settledRead;
     private boolean exhausted;
 
     /** Weak, because a stalled reader would keep a replaced preview in memory. */
@@ -55,6 +55,7 @@ public final class EventCursor {
         }
         // Read before the row count, which is final only once this event exists.
         QueryEvent terminalEvent = query.getTerminalEvent();
+        QueryHandle.Settlement settlement = settledRead ? null : query.getSettlement();
         if (progressRequested && terminalEvent == null) {
             progressRequested = false;
             return query.getProgress();
@@ -62,15 +63,24 @@ public final class EventCursor {
         if (nextOffset < query.getRowCount()) {
             return query.getRow(nextOffset++);
         }
+        if (terminalEvent instanceof QueryEvent.End && !settledRead) {
+            settledRead = true;
+            return settlement == null ? new QueryEvent.Settled(0) : settlement.event();
+        }
         if (terminalEvent != null || query.isAbandoned()) {
             exhausted = true;
             return terminalEvent;
         }
         QueryEvent.Preview preview = query.getPreview();
-        if (Objects.equals(preview, lastPreview.get())) {
+        if (preview != null && !preview.equals(lastPreview.get())) {
+            lastPreview = new WeakReference<>(preview);
+            return preview;
+        }
+        // A query that has just ended has dropped its preview, so its last rows must come first.
+        if (settlement == null || nextOffset < settlement.rowCount() || query.getTerminalEvent() != null) {
             return null;
         }
-        lastPreview = new WeakReference<>(preview);
-        return preview;
+        settledRead = true;
+        return settlement.event();
     }
 }

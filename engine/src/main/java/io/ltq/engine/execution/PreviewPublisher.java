@@ -90,6 +90,14 @@ final class PreviewPublisher {
         return isComputing;
     }
 
+    /** Makes the next preview due now, and returns whether the last one lacks any document. */
+    boolean expeditePreview() {
+        if (isStale) {
+            dueAtNanos = timings.getNowNanos();
+        }
+        return isStale || isComputing;
+    }
+
     /** Collects a finished preview and requests the next if it is due. Returns whether the evaluator has new work. */
     boolean updatePreview(boolean isEvaluatorIdle) {
         if (isComputing) {

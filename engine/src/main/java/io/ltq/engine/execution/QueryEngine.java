@@ -16,6 +16,7 @@ import io.ltq.engine.traversal.loading.BodyBudget;
 import io.ltq.engine.traversal.loading.ExpansionPermits;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import io.ltq.engine.traversal.loading.ParserPool;
+import io.ltq.engine.traversal.refresh.RetentionBudget;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,8 @@ public final class QueryEngine {
                         timeSource),
                 new ExpansionPermits(config.maxTotalMemoryBytes()),
                 timeSource);
-        EngineStatistics statistics = new EngineStatistics(loaderResources);
+        RetentionBudget retentionBudget = new RetentionBudget(config.getMaxRetainedDocumentBytes());
+        EngineStatistics statistics = new EngineStatistics(loaderResources, retentionBudget);
         ResumedQueries resumedQueries = new ResumedQueries(config, statistics);
         services = new EngineServices(
                 config,
@@ -62,8 +64,11 @@ public final class QueryEngine {
                 statistics,
                 resumedQueries,
                 new LogReadBudget(config, statistics, resumedQueries),
+                retentionBudget,
                 queryThreads,
-                Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(executor -> new SliceQueue()));
+                Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(executor -> new SliceQueue()),
+                UnaryOperator.identity(),
+                UnaryOperator.identity());
     }
 
     private QueryEngine(EngineServices services, Executor backgroundPool) {
@@ -73,10 +78,15 @@ public final class QueryEngine {
 
     /** Returns a view of this engine that passes the fetch sessions of its queries through {@code decorator}. */
     public QueryEngine withSessionDecorator(UnaryOperator<FetchSession> decorator) {
-        DocumentFetcher fetcher = services.loaderResources().fetcher();
-        return new QueryEngine(
-                services.withFetcher((context, listener) -> decorator.apply(fetcher.openSession(context, listener))),
-                backgroundPool);
+        return new QueryEngine(services.withFunctions(decorator, services.podKeys()), backgroundPool);
+    }
+
+    /**
+     * Returns a view of this engine whose {@code settled} events allow for the pod limit. {@code podKeys} maps a URL to
+     * the URL prefix of its pod. Without it, each URL is a pod.
+     */
+    public QueryEngine withPodKeys(UnaryOperator<String> podKeys) {
+        return new QueryEngine(services.withFunctions(services.sessionDecorator(), podKeys), backgroundPool);
     }
 
     /** Returns a read-only view of a log. It is abandoned unless the records include the query's end. */
@@ -98,6 +108,17 @@ public final class QueryEngine {
      * closes {@code log} when the query stops.
      */
     public CompletableFuture<QueryHandle> startQuery(PreparedQuery query, String id, Caller caller, QueryLog log) {
+        return startQuery(query, id, caller, log, null);
+    }
+
+    /**
+     * Starts a query from the one that its request names as {@code previous}. That is ignored if it is null or has
+     * another {@link Caller#reuseScope}.
+     */
+    public CompletableFuture<QueryHandle> startQuery(
+            PreparedQuery query, String id, Caller caller, QueryLog log, @Nullable QueryHandle previous) {
+        QueryState usedPrevious =
+                previous instanceof QueryState state && state.hasReuseScope(caller.reuseScope()) ? state : null;
         long acceptedAtMillis = services.getTimeSource().getEpochMillis();
         QueryHeader header = new QueryHeader(
                 caller.user(),
@@ -109,10 +130,12 @@ public final class QueryEngine {
                         query.getVariables(),
                         query.isOrdered(),
                         query.getSeeds(),
-                        query.getRule().createReachability(acceptedAtMillis)),
+                        query.getRule().createReachability(acceptedAtMillis),
+                        query.getRequest().previous() == null ? null : usedPrevious != null),
                 acceptedAtMillis,
-                query.describePlan());
-        return new QueryRunner(services, query, LoggedQuery.ofHeader(header), caller, log).startNewQuery();
+                query.describePlan(),
+                caller.reuseScope());
+        return new QueryRunner(services, query, LoggedQuery.ofHeader(header), caller, log).startNewQuery(usedPrevious);
     }
 
     /**

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * reader needs no queue. Nothing is visible here before it is in the log, previews and progress aside.
  */
 public interface QueryHandle {
+    /** The {@code settled} event, which follows the first {@code rowCount} rows. Those need not be durable yet. */
+    record Settlement(QueryEvent.Settled event, int rowCount) {}
+
     /** Returns whether the query belongs to the {@link Caller#user} {@code owner}, which is null for an anonymous call. */
     boolean isOwnedBy(@Nullable String owner);
 
@@ -39,6 +42,10 @@ public interface QueryHandle {
 
     /** Returns the newest preview: the same instance until another replaces it, and null once the query has stopped. */
     QueryEvent.@Nullable Preview getPreview();
+
+    /** Returns null unless the query has settled here before its end. */
+    @Nullable
+    Settlement getSettlement();
 
     QueryEvent.Progress getProgress();
 
@@ -92,6 +99,12 @@ public interface QueryHandle {
     /** Returns whether evaluation or parsing takes far more work than the number of URLs explains. */
     boolean isComputeBound();
 
+    /** Drops the documents that the query retains. Whoever keeps an ended query must call this to discard it. */
+    void releaseDocuments();
+
+    /** Must precede the use of the credential of {@code caller}, whose documents may not be retained for another. */
+    void changeCaller(Caller caller);
+
     /** Ends a running query as partial. */
     void cancelQuery();
 
@@ -101,7 +114,7 @@ public interface QueryHandle {
     /** Returns a future that completes once the query has ended, failed or been abandoned here. */
     CompletableFuture<Void> getStopFuture();
 
-    /** Runs {@code listener}, on any thread, after new rows, a new preview, the end or abandonment. */
+    /** Runs {@code listener}, on any thread, after new rows, a new preview, the settlement, the end or abandonment. */
     void addListener(Runnable listener);
 
     void removeListener(Runnable listener);

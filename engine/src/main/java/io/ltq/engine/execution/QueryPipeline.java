@@ -5,7 +5,9 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.IncompletePattern;
 import io.ltq.api.LtqException;
 import io.ltq.api.Outcome;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
@@ -16,12 +18,18 @@ import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestWriter;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.spi.DelayAccount;
+import io.ltq.engine.spi.DocumentFetcher;
+import io.ltq.engine.traversal.StragglerDetector;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import io.ltq.engine.traversal.refresh.QueryRefresh;
+import io.ltq.engine.traversal.refresh.RefreshPlan;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,6 +81,8 @@ final class QueryPipeline {
     private final ParserWait parserWait;
     private final Traversal traversal;
     private final PreviewPublisher previews;
+    private final SettledPublisher settled;
+    private final Int2LongMap reusedEntries;
     private final ManifestWriter manifest;
     private final EvaluationDeadline evaluationDeadline;
     private final EvaluationDeadline guardDeadline;
@@ -92,9 +102,11 @@ final class QueryPipeline {
     private long engineDelayNanos;
     private long deadlineUpdatedAtNanos;
 
-    QueryPipeline(EngineServices services, QueryContext context, LoggedQuery logged) {
+    QueryPipeline(EngineServices services, QueryContext context, LoggedQuery logged, RefreshPlan refreshPlan) {
         this.context = context;
-        delays = new DelayAccount(services.getTimeSource());
+        delays = new DelayAccount(
+                services.getTimeSource(),
+                context.query().getRequest().isBatch() ? QueryDelay.MAX_BATCH_TOTAL : QueryDelay.MAX_TOTAL);
         context.state().publishDelays(delays);
         timings = context.timings();
         config = services.config();
@@ -110,19 +122,41 @@ final class QueryPipeline {
         long initialBytes = evaluator.getRetainedBytes();
         logged.rows().forEach(row -> requireLoggedRows(evaluator.restoreRow(row.terms(), row.sortKey()) == row.rank()));
         restorationBytes = evaluator.getRetainedBytes() - initialBytes;
+        reusedEntries = logged.reusedEntries();
+        DocumentFetcher fetcher = services.loaderResources().fetcher();
+        QueryRefresh refresh = refreshPlan.isEmpty()
+                ? null
+                : new QueryRefresh(
+                        refreshPlan,
+                        fetcher,
+                        query.getRule().scope(),
+                        services.getTimeSource(),
+                        dictionary,
+                        reusedEntries);
+        long startEpochMillis = services.getTimeSource().getEpochMillis() - timings.getElapsedMillis() + 1;
+        int settleMs = Objects.requireNonNullElse(query.getRequest().settleMs(), QueryRequest.DEFAULT_SETTLE_MS);
         TraversalPlan plan = new TraversalPlan(
                 query.getRule(),
                 query.getRequest().maxDocuments(),
                 services.config().linkPriority(),
                 context.createFetchContext(),
-                logged.header().acceptedAtMillis());
+                logged.header().acceptedAtMillis(),
+                documents -> new StragglerDetector(
+                        documents, logged.dictionary(), services.podKeys(), startEpochMillis, settleMs),
+                refresh);
         SliceScheduler scheduler = context.scheduler();
         traversal = new Traversal(
-                plan, services.loaderResources(), dictionary, evaluator, logged.pinnedDocuments(), scheduler::wakeUp);
+                plan,
+                services.createLoaderResources(refresh == null ? fetcher : refresh),
+                dictionary,
+                evaluator,
+                logged.pinnedDocuments(),
+                scheduler::wakeUp);
         pacer = new BatchPacer(scheduler, timings, traversal);
         parserWait = new ParserWait(traversal, timings, services.statistics());
         previews = new PreviewPublisher(evaluator, dictionary, context.state(), scheduler, timings);
-        manifest = new ManifestWriter(traversal.getDocuments(), dictionary);
+        settled = new SettledPublisher(context, traversal, previews);
+        manifest = new ManifestWriter(traversal.getDocuments(), dictionary, reusedEntries);
         evaluationDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         guardDeadline = new EvaluationDeadline(timings, query.getRequest().timeoutMs());
         if (evaluator.hasDerivedRestoredRows()) {
@@ -218,7 +252,7 @@ final class QueryPipeline {
         }
         pacer.paceResponses(phase == Phase.TRAVERSING && (hasFoundRow || previews.hasPublishedRows()));
         parserWait.finishSlice();
-        return hasUnsentRequests || hasWork();
+        return hasUnsentRequests || hasWork() || (phase == Phase.TRAVERSING && settled.finishIdleSlice());
     }
 
     boolean isFinished() {
@@ -273,7 +307,8 @@ final class QueryPipeline {
                 evaluator.listUnmatchedPatterns(),
                 isComplete ? List.of() : listIncompletePatterns(),
                 Stream.concat(traversal.findRequiredPathHint().stream(), hints.stream())
-                        .toList());
+                        .toList(),
+                context.query().getRequest().previous() == null ? null : reusedEntries.size());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
@@ -411,7 +446,7 @@ final class QueryPipeline {
     }
 
     private boolean sendRequests() {
-        boolean hasUnsentRequests = traversal.sendRequests();
+        boolean hasUnsentRequests = traversal.sendRequests(timings.getElapsedMillis());
         timings.finishActivity(QueryTimings.Activity.REQUESTS);
         if (traversal.hasOnlySpeculativeRequests()) {
             stopFetching(Reason.LIMIT_REACHED);
@@ -441,6 +476,8 @@ final class QueryPipeline {
     private long updateDelayAccount() {
         traversal.recordDelays(delays);
         parserWait.recordDelay(delays);
+        delays.recordTotal(
+                context.scheduler(), QueryDelay.Cause.YIELD, context.scheduler().getYieldedNanos());
         return delays.getTotalNanos();
     }
 

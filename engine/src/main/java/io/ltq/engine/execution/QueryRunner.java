@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryRequest;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.engine.traversal.refresh.PreviousQuery;
+import io.ltq.engine.traversal.refresh.RefreshPlan;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -48,6 +53,9 @@ final class QueryRunner implements QueryState.Control {
     /** The content of the log, until the first slice has built the pipeline from it. */
     private @Nullable LoggedQuery logged;
 
+    /** Likewise. */
+    private @Nullable PreviousQuery previous;
+
     private @Nullable QueryPipeline pipeline;
     private @Nullable QueryEnding ending;
     private boolean isResumed;
@@ -59,17 +67,29 @@ final class QueryRunner implements QueryState.Control {
         this.log = log;
         TimeSource timeSource = services.getTimeSource();
         state = new QueryState(logged);
+        // A takeover with another credential reads documents that the query's own reuse scope may not.
+        if (query.getRequest().retainDocuments() && state.hasReuseScope(caller.reuseScope())) {
+            String user = Objects.requireNonNullElse(
+                    caller.user(), state.getAccepted().id());
+            state.setRetainedDocuments(services.retentionBudget().createStore(user));
+        }
         ScheduledExecutorService executor = services.queryThreads().get();
         scheduler = new SliceScheduler(
                 executor, services.sliceQueues().get(executor), timeSource, this::runSlice, () -> stopQuery(null));
-        committer = new ResultCommitter(
-                log, state, logged.dictionary(), services.config().getMaxRowBytes(), scheduler::wakeUp);
+        if (query.getRequest().isBatch()) {
+            scheduler.markBatch();
+        }
+        committer = new ResultCommitter(log, state, logged, services.config().getMaxRowBytes(), scheduler::wakeUp);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));
         account = new ResourceAccount(services);
     }
 
     /** Starts a query whose log is empty. Traversal overlaps with the append of the request. */
-    CompletableFuture<QueryHandle> startNewQuery() {
+    CompletableFuture<QueryHandle> startNewQuery(@Nullable QueryState previousState) {
+        if (previousState != null) {
+            previous = previousState.createPreviousQuery(
+                    context.timings().getStartedAtNanos(), state.getRequest().reuseSeconds());
+        }
         return startSlices();
     }
 
@@ -156,7 +176,11 @@ final class QueryRunner implements QueryState.Control {
                 isResumed
                         ? writer -> writer.writeResume(services.getTimeSource().getEpochMillis())
                         : writer -> writer.writeRequest(content.header()));
-        return new QueryPipeline(services, context, content);
+        QueryRequest request = state.getRequest();
+        RefreshPlan refreshPlan = new RefreshPlan(
+                request, isResumed ? List.of() : request.prefetch(), previous, state.getRetainedDocuments());
+        previous = null;
+        return new QueryPipeline(services, context, content, refreshPlan);
     }
 
     private boolean runPipeline(QueryPipeline running) {

@@ -12,20 +12,26 @@ import io.ltq.engine.record.ManifestReader;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.record.QueryHeader;
 import io.ltq.engine.spi.DelayAccount;
+import io.ltq.engine.traversal.refresh.PreviousQuery;
+import io.ltq.engine.traversal.refresh.RetainedDocuments;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * What readers see of one query. The query's thread publishes, and any thread reads. Once the query has stopped, this
- * object refers to nothing but its header, rows and encoded manifest.
+ * object refers to nothing but its header, rows, encoded manifest and retained documents.
  */
 final class QueryState implements QueryHandle {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryState.class);
@@ -50,6 +56,8 @@ final class QueryState implements QueryHandle {
     private volatile boolean isComputeBound;
     private volatile Supplier<@Nullable QueryDelay> delaySource = () -> null;
     private volatile QueryEvent.@Nullable Preview preview;
+    private volatile @Nullable Settlement settlement;
+    private volatile @Nullable RetainedDocuments retainedDocuments;
     private volatile @Nullable QueryEnding ending;
     private volatile boolean isAbandoned;
 
@@ -76,6 +84,34 @@ final class QueryState implements QueryHandle {
         return rows;
     }
 
+    boolean hasReuseScope(@Nullable String scope) {
+        return header.hasReuseScope(scope);
+    }
+
+    void setRetainedDocuments(RetainedDocuments documents) {
+        retainedDocuments = documents;
+    }
+
+    @Nullable
+    RetainedDocuments getRetainedDocuments() {
+        return retainedDocuments;
+    }
+
+    /** Returns this query as the {@code previous} of one that was accepted at {@code acceptedAtNanos}. */
+    PreviousQuery createPreviousQuery(long acceptedAtNanos, int reuseSeconds) {
+        RetainedDocuments documents = retainedDocuments;
+        Stream<String> readUrls;
+        if (getTerminalEvent() instanceof QueryEvent.End) {
+            readUrls = StreamSupport.stream(
+                            Spliterators.spliteratorUnknownSize(iterateManifest(), Spliterator.ORDERED), false)
+                    .filter(entry -> entry.outcome() == Outcome.READ)
+                    .map(ManifestEntry::url);
+        } else {
+            readUrls = documents == null ? Stream.empty() : documents.listReadUrls().stream();
+        }
+        return new PreviousQuery(documents, readUrls, acceptedAtNanos, reuseSeconds);
+    }
+
     void publishStart(Control newControl) {
         control = newControl;
     }
@@ -89,6 +125,12 @@ final class QueryState implements QueryHandle {
 
     void publishPreview(QueryEvent.Preview newPreview) {
         preview = newPreview;
+        notifyListeners();
+    }
+
+    /** Requires that all rows have been appended to the log. */
+    void publishSettled(QueryEvent.Settled event) {
+        settlement = new Settlement(event, rows.getSize());
         notifyListeners();
     }
 
@@ -110,7 +152,6 @@ final class QueryState implements QueryHandle {
         QueryDelay finalDelay = getDelay();
         delaySource = () -> finalDelay;
         control = null;
-        preview = null;
         snapshot = ExecutionSnapshot.ofCounts(
                 newEnding != null && newEnding.event() instanceof QueryEvent.End end
                         ? end.counts()
@@ -118,6 +159,10 @@ final class QueryState implements QueryHandle {
                 snapshot.cpuNanos());
         ending = newEnding;
         isAbandoned = newEnding == null;
+        preview = null;
+        if (newEnding == null) {
+            releaseDocuments();
+        }
         notifyListeners();
         stopFuture.complete(null);
     }
@@ -155,6 +200,23 @@ final class QueryState implements QueryHandle {
     @Override
     public QueryEvent.@Nullable Preview getPreview() {
         return preview;
+    }
+
+    @Override
+    public @Nullable Settlement getSettlement() {
+        return settlement;
+    }
+
+    @Override
+    public void releaseDocuments() {
+        Optional.ofNullable(retainedDocuments).ifPresent(RetainedDocuments::releaseDocuments);
+    }
+
+    @Override
+    public void changeCaller(Caller caller) {
+        if (!hasReuseScope(caller.reuseScope())) {
+            releaseDocuments();
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Where one executor's time on a query went. It reads the clock once per activity. Confined to the query's thread. */
@@ -58,6 +59,16 @@ final class QueryTimings {
     /** Returns the last reading of the clock. */
     long getNowNanos() {
         return nowNanos;
+    }
+
+    /** Returns that reading in milliseconds since the start, from 1 on. */
+    int getElapsedMillis() {
+        return 1 + (int) TimeUnit.NANOSECONDS.toMillis(nowNanos - startedAtNanos);
+    }
+
+    /** Returns the time from which {@link #getElapsedMillis} is {@code elapsedMillis}. */
+    long convertToNanos(long elapsedMillis) {
+        return startedAtNanos + TimeUnit.MILLISECONDS.toNanos(elapsedMillis - 1);
     }
 
     long getStartedAtNanos() {

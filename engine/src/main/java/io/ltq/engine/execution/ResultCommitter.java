@@ -5,11 +5,13 @@ import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.evaluation.RowSink;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.record.RecordWriter;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.graph.PinnedDocument;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -38,6 +40,7 @@ final class ResultCommitter implements RowSink {
     private final QueryState state;
     private final ResultRows.Appender rows;
     private final TermDictionary dictionary;
+    private final Int2LongMap reusedEntries;
     private final long maxRowBytes;
     private final Runnable wakeUpAction;
 
@@ -57,12 +60,12 @@ final class ResultCommitter implements RowSink {
     private boolean hasFailed;
 
     /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append fails or one that the query waits for succeeds. */
-    ResultCommitter(
-            QueryLog log, QueryState state, TermDictionary dictionary, long maxRowBytes, Runnable wakeUpAction) {
+    ResultCommitter(QueryLog log, QueryState state, LoggedQuery logged, long maxRowBytes, Runnable wakeUpAction) {
         this.maxRowBytes = maxRowBytes;
         this.log = log;
         this.state = state;
-        this.dictionary = dictionary;
+        dictionary = logged.dictionary();
+        reusedEntries = logged.reusedEntries();
         this.wakeUpAction = wakeUpAction;
         rows = state.getRows().createAppender(dictionary);
         writer = new RecordWriter(dictionary);
@@ -121,7 +124,7 @@ final class ResultCommitter implements RowSink {
             if (termCount > 0) {
                 budget -= termCount;
             } else if (!unwrittenPins.isEmpty()) {
-                writer.startPin(unwrittenPins.remove());
+                startPin(unwrittenPins.remove());
             } else {
                 isCommitting = false;
                 appendRecord(state.getRows().getSize());
@@ -173,6 +176,13 @@ final class ResultCommitter implements RowSink {
 
     int getPendingBytes() {
         return writer.getPendingBytes();
+    }
+
+    private void startPin(PinnedDocument document) {
+        if (reusedEntries.containsKey(document.urlTerm())) {
+            writer.writeReuse(document.urlTerm(), reusedEntries.get(document.urlTerm()));
+        }
+        writer.startPin(document);
     }
 
     private void addSupportingDocument(int documentIndex) {

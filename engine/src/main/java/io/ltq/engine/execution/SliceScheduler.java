@@ -31,6 +31,9 @@ final class SliceScheduler {
     /** Queries with this slack take turns, so none starves. */
     private static final long MAX_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** Puts a batch query behind all others, unless its slice has waited for this long. */
+    private static final long BATCH_SLACK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ScheduledExecutorService executor;
     private final SliceQueue queue;
     private final long createdAtNanos;
@@ -43,6 +46,9 @@ final class SliceScheduler {
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtNanos;
     private long consecutiveSliceCount;
+    private boolean isBatch;
+    private long submittedAtNanos;
+    private long yieldedNanos;
     private volatile boolean hasTimerFired;
 
     /**
@@ -64,6 +70,16 @@ final class SliceScheduler {
         this.slice = slice;
         this.rejectionHandler = rejectionHandler;
         createdAtNanos = timeSource.getNanos();
+    }
+
+    /** Makes the query yield to all that are no batch queries. Must precede the first wake-up. */
+    void markBatch() {
+        isBatch = true;
+    }
+
+    /** Returns the time for which the slices of a batch query have waited. */
+    long getYieldedNanos() {
+        return yieldedNanos;
     }
 
     /** Ensures that a slice starts after this call. */
@@ -98,6 +114,9 @@ final class SliceScheduler {
 
     private void runSlice() {
         int servedCount = wakeUpCount.get();
+        if (isBatch) {
+            yieldedNanos += timeSource.getNanos() - submittedAtNanos;
+        }
         boolean hasWork = slice.getAsBoolean();
         consecutiveSliceCount = hasWork ? consecutiveSliceCount + 1 : 0;
         if (hasWork || wakeUpCount.addAndGet(-servedCount) > 0) {
@@ -109,7 +128,8 @@ final class SliceScheduler {
     private void submitSlice(Executor submitter) {
         long nowNanos = timeSource.getNanos();
         long slackNanos = (nowNanos - createdAtNanos) / AGE_PER_SLACK + consecutiveSliceCount * SLACK_NANOS_PER_SLICE;
-        queue.addScheduler(this, nowNanos + Math.min(slackNanos, MAX_SLACK_NANOS));
+        submittedAtNanos = nowNanos;
+        queue.addScheduler(this, nowNanos + Math.min(slackNanos, MAX_SLACK_NANOS) + (isBatch ? BATCH_SLACK_NANOS : 0));
         try {
             submitter.execute(() -> queue.removeEarliest().runSlice());
         } catch (RejectedExecutionException e) {

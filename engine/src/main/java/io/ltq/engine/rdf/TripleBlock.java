@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The triples of one document whose predicates are in a {@link PredicateSet}, in a form that needs no parsing. Nodes
@@ -115,6 +116,30 @@ public final class TripleBlock {
             position += HEADER_BYTES + length;
         }
         return true;
+    }
+
+    /** Returns {@code block}, which has the predicates {@code source}, as one for {@code target}; null if it lacks any of those. */
+    public static byte @Nullable [] narrowBlock(byte[] block, PredicateSet source, PredicateSet target) {
+        int[] targetNumbers = new int[1 + source.getPredicates().size()];
+        int targetNumber = 0;
+        for (byte[] predicate : target.getPredicates()) {
+            int sourceNumber = source.findPredicate(predicate, 0, predicate.length);
+            if (sourceNumber == TermDictionary.NONE) {
+                return null;
+            }
+            targetNumbers[sourceNumber] = ++targetNumber;
+        }
+        TermBuffer narrowed = new TermBuffer();
+        for (int position = 0; position < block.length; ) {
+            int role = block[position] & 0xFF;
+            int end = position + HEADER_BYTES + readLength(block, position);
+            if (role == SUBJECT || targetNumbers[role] != TermDictionary.NONE) {
+                narrowed.appendByte(targetNumbers[role]);
+                narrowed.appendRange(block, position + 1, end);
+            }
+            position = end;
+        }
+        return narrowed.removeFrom(0);
     }
 
     /** Appends the term at {@code position} to {@code term}, and returns the position after it. */

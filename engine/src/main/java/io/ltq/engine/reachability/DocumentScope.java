@@ -63,13 +63,18 @@ public final class DocumentScope {
         if (isUnrestricted()) {
             return true;
         }
-        String url = normalizeUrl(new String(bytes, offset, length, UTF_8), "/");
+        String url = normalizeUrl(new String(bytes, offset, length, UTF_8));
         return prefixes.stream().anyMatch(url::startsWith);
     }
 
     /** A prefix may end within a host or a segment, so it is normalized as if that went on. */
     private static String normalizePrefix(String prefix) {
         return StringUtils.chop(normalizeUrl(prefix + "x", ""));
+    }
+
+    /** Returns the form of {@code url} that a fetcher requests. */
+    public static String normalizeUrl(String url) {
+        return normalizeUrl(url, "/");
     }
 
     private static String normalizeUrl(String url, String emptyPath) {

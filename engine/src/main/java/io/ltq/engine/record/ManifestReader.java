@@ -3,7 +3,6 @@ package io.ltq.engine.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.ManifestEntry;
-import io.ltq.api.Outcome;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -12,7 +11,6 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the output of {@link ManifestWriter} one entry at a time, keeping only the URLs of suppliers. */
 public final class ManifestReader implements Iterator<ManifestEntry> {
@@ -48,63 +46,29 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
         String discoveredFrom = supplierUrl == null ? null : new String(supplierUrl, UTF_8);
         int tag = input.readUnsignedInt();
         boolean isSpeculative = tag == OutcomeCodec.SPECULATIVE;
-        DocumentOutcome outcome =
-                isSpeculative ? outcomeCodec.readOutcome(input) : outcomeCodec.readOutcome(tag, input);
-        return toEntry(new String(url, UTF_8), discoveredFrom, outcome, isSpeculative ? true : null);
+        tag = isSpeculative ? input.readUnsignedInt() : tag;
+        boolean isReused = tag == OutcomeCodec.REUSED;
+        String reusedAt = isReused ? formatTime(outcomeCodec.readFetchTime(input)) : null;
+        DocumentOutcome outcome = outcomeCodec.readOutcome(isReused ? input.readUnsignedInt() : tag, input);
+        DocumentOutcome.Read read = outcome instanceof DocumentOutcome.Read value ? value : null;
+        DocumentOutcome.Unread unread = outcome instanceof DocumentOutcome.Unread value ? value : null;
+        return new ManifestEntry(
+                new String(url, UTF_8),
+                outcome.kind(),
+                discoveredFrom,
+                read == null ? null : HexFormat.of().formatHex(read.copySha256()),
+                read == null ? null : read.access(),
+                read == null ? reusedAt : formatTime(read.fetchedAtMillis()),
+                outcome instanceof DocumentOutcome.Redirected redirect ? redirect.location() : null,
+                unread == null || unread.httpStatus() == 0 ? null : unread.httpStatus(),
+                unread == null ? null : unread.contentType(),
+                outcome.reason(),
+                unread == null ? null : unread.detail(),
+                isSpeculative ? true : null,
+                isReused ? true : null);
     }
 
-    private static ManifestEntry toEntry(
-            String url, @Nullable String discoveredFrom, DocumentOutcome outcome, @Nullable Boolean speculative) {
-        Outcome kind = outcome.kind();
-        if (outcome instanceof DocumentOutcome.Read read) {
-            String sha256 = HexFormat.of().formatHex(read.copySha256());
-            String fetchedAt = Instant.ofEpochMilli(read.fetchedAtMillis()).toString();
-            return new ManifestEntry(
-                    url,
-                    kind,
-                    discoveredFrom,
-                    sha256,
-                    read.access(),
-                    fetchedAt,
-                    null,
-                    null,
-                    null,
-                    read.reason(),
-                    null,
-                    speculative,
-                    null);
-        }
-        if (outcome instanceof DocumentOutcome.Redirected redirect) {
-            return new ManifestEntry(
-                    url,
-                    kind,
-                    discoveredFrom,
-                    null,
-                    null,
-                    null,
-                    redirect.location(),
-                    null,
-                    null,
-                    null,
-                    null,
-                    speculative,
-                    null);
-        }
-        DocumentOutcome.Unread unread = (DocumentOutcome.Unread) outcome;
-        Integer httpStatus = unread.httpStatus() == 0 ? null : unread.httpStatus();
-        return new ManifestEntry(
-                url,
-                kind,
-                discoveredFrom,
-                null,
-                null,
-                null,
-                null,
-                httpStatus,
-                unread.contentType(),
-                unread.reason(),
-                unread.detail(),
-                speculative,
-                null);
+    private static String formatTime(long epochMillis) {
+        return Instant.ofEpochMilli(epochMillis).toString();
     }
 }

@@ -8,6 +8,7 @@ import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
 /**
  * Encodes a manifest in discovery order, a bounded number of entries at a time. The same bytes are logged and retained.
@@ -30,13 +31,15 @@ public final class ManifestWriter {
 
     private final DocumentTable documents;
     private final TermDictionary dictionary;
+    private final Int2LongMap reusedEntries;
     private final ByteWriter output = new ByteWriter();
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
     private int nextIndex;
     private int previousUrlTerm = NONE;
     private int previousSupplierIndex = NO_SUPPLIER;
 
-    public ManifestWriter(DocumentTable documents, TermDictionary dictionary) {
+    public ManifestWriter(DocumentTable documents, TermDictionary dictionary, Int2LongMap reusedEntries) {
+        this.reusedEntries = reusedEntries;
         this.documents = documents;
         this.dictionary = dictionary;
     }
@@ -81,6 +84,10 @@ public final class ManifestWriter {
         output.writeFrontCoded(dictionary, urlTerm, Math.max(sharedWithPrevious, sharedWithSupplier));
         if (documents.isSpeculative(document.getIndex())) {
             output.writeUnsigned(OutcomeCodec.SPECULATIVE);
+        }
+        if (!reusedEntries.isEmpty() && reusedEntries.containsKey(urlTerm)) {
+            output.writeUnsigned(OutcomeCodec.REUSED);
+            outcomeCodec.writeFetchTime(reusedEntries.get(urlTerm), output);
         }
         outcomeCodec.writeOutcome(requireNonNull(document.getOutcome()), output);
         previousUrlTerm = urlTerm;

@@ -14,6 +14,9 @@ final class OutcomeCodec {
     /** A tag that precedes the outcome of a speculative manifest entry. */
     static final int SPECULATIVE = 62;
 
+    /** A tag that follows that one in a reused manifest entry. A fetch time and the outcome follow it. */
+    static final int REUSED = 61;
+
     private static final int READ_ANONYMOUS = 0;
     private static final int READ_CREDENTIALED = 1;
     private static final int REDIRECTED = 2;
@@ -50,18 +53,27 @@ final class OutcomeCodec {
         if (outcome instanceof DocumentOutcome.Read read) {
             int accessTag = read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED;
             output.writeUnsigned(read.isAnonymousCopy() ? READ_ANONYMOUS_COPY : accessTag);
-            output.writeSigned(read.fetchedAtMillis() - previousFetchedAtMillis);
+            writeFetchTime(read.fetchedAtMillis(), output);
             output.writeRawLong(read.hash0());
             output.writeRawLong(read.hash1());
             output.writeRawLong(read.hash2());
             output.writeRawLong(read.hash3());
-            previousFetchedAtMillis = read.fetchedAtMillis();
         } else if (outcome instanceof DocumentOutcome.Redirected redirect) {
             output.writeUnsigned(REDIRECTED);
             output.writeString(redirect.location());
         } else {
             writeUnread((DocumentOutcome.Unread) outcome, output);
         }
+    }
+
+    void writeFetchTime(long fetchedAtMillis, ByteWriter output) {
+        output.writeSigned(fetchedAtMillis - previousFetchedAtMillis);
+        previousFetchedAtMillis = fetchedAtMillis;
+    }
+
+    long readFetchTime(ByteReader input) {
+        previousFetchedAtMillis += input.readSigned();
+        return previousFetchedAtMillis;
     }
 
     DocumentOutcome readOutcome(ByteReader input) {
@@ -71,10 +83,10 @@ final class OutcomeCodec {
     DocumentOutcome readOutcome(int tag, ByteReader input) {
         return switch (tag) {
             case READ_ANONYMOUS, READ_CREDENTIALED, READ_ANONYMOUS_COPY -> {
-                previousFetchedAtMillis += input.readSigned();
+                long fetchedAtMillis = readFetchTime(input);
                 Access access = tag == READ_CREDENTIALED ? Access.CREDENTIALED : Access.ANONYMOUS;
                 yield DocumentOutcome.Read.of(
-                        input.readRawBytes(SHA256_BYTES), access, previousFetchedAtMillis, tag == READ_ANONYMOUS_COPY);
+                        input.readRawBytes(SHA256_BYTES), access, fetchedAtMillis, tag == READ_ANONYMOUS_COPY);
             }
             case REDIRECTED -> new DocumentOutcome.Redirected(input.readString());
             case DENIED -> new DocumentOutcome.Unread(Outcome.DENIED, null, input.readUnsignedInt(), null);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasPodCredential whether the request had a {@code podCredential}, which a resume must bring again
  * @param acceptedAtMillis the wall-clock time of acceptance, and the value of NOW() on every executor
  * @param planDescription the compiled rule and the operators, as text
+ * @param reuseScope see {@code Caller}; null if no later query may name this one as {@code previous}
  */
 public record QueryHeader(
         @Nullable String user,
@@ -22,7 +23,8 @@ public record QueryHeader(
         boolean hasPodCredential,
         QueryEvent.Accepted accepted,
         long acceptedAtMillis,
-        String planDescription) {
+        String planDescription,
+        @Nullable String reuseScope) {
     /** Starts each owner that is the hash of a pod credential. */
     public static final String CREDENTIAL_PREFIX = "credential ";
 
@@ -55,6 +57,10 @@ public record QueryHeader(
         return false;
     }
 
+    public boolean hasReuseScope(@Nullable String scope) {
+        return reuseScope != null && reuseScope.equals(scope);
+    }
+
     /** Counts the characters of the parts whose size the user controls. */
     public long countCharacters() {
         Stream<String> parameters = Stream.ofNullable(request.parameters())
@@ -62,6 +68,8 @@ public record QueryHeader(
                 .map(RdfTerm::toString);
         Stream<String> lists = Stream.of(
                         request.seeds(),
+                        request.prefetch(),
+                        request.changed(),
                         accepted.seeds(),
                         accepted.reachability().within())
                 .filter(Objects::nonNull)

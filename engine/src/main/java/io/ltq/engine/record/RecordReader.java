@@ -9,6 +9,8 @@ import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +23,7 @@ public final class RecordReader {
     private final Consumer<LoggedQuery.Row> rowConsumer;
     private final Int2IntOpenHashMap termsByLoggedId = new Int2IntOpenHashMap();
     private final List<PinnedDocument> pinnedDocuments = new ArrayList<>();
+    private final Int2LongMap reusedEntries = new Int2LongOpenHashMap(0);
     private final LongConsumer sizeListener;
     private long pinnedTripleBytes;
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
@@ -67,7 +70,7 @@ public final class RecordReader {
         if (header == null) {
             throw new LtqException(ErrorCode.QUERY_NOT_FOUND, "no query has this id");
         }
-        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, isOutdated, ending);
+        return new LoggedQuery(header, dictionary, rows, pinnedDocuments, reusedEntries, isOutdated, ending);
     }
 
     private void readRecord(byte[] record) {
@@ -82,7 +85,7 @@ public final class RecordReader {
         OutcomeCodec outcomeCodec = new OutcomeCodec();
         while (input.hasRemaining()) {
             int tag = input.readUnsignedInt();
-            isOutdated |= version < RecordFormat.VERSION && (tag == RecordFormat.ROW || tag == RecordFormat.PIN);
+            isOutdated |= version < RecordFormat.RULES_VERSION && (tag == RecordFormat.ROW || tag == RecordFormat.PIN);
             readItem(tag, input, outcomeCodec);
         }
     }
@@ -96,6 +99,7 @@ public final class RecordReader {
             case RecordFormat.PIN ->
                 pinnedDocuments.add(
                         new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTriples(input)));
+            case RecordFormat.REUSE -> reusedEntries.put(readTerm(input), input.readSigned());
             case RecordFormat.ENDING ->
                 ending = new QueryEnding(
                         input.readJson(QueryEvent.class), input.readSigned(), input.readString(), input.readBytes());

@@ -40,6 +40,13 @@ public final class RecordWriter {
         writeTerms(sortKey);
     }
 
+    /** Declares that the document of the next pin, at {@code urlTerm}, was reused. */
+    public void writeReuse(int urlTerm, long fetchedAtMillis) {
+        startItem(RecordFormat.REUSE);
+        writeTerm(urlTerm);
+        output.writeSigned(fetchedAtMillis);
+    }
+
     /** Starts a pin. No other item may start until {@link #continuePin} has returned 0. */
     public void startPin(PinnedDocument document) {
         startItem(RecordFormat.PIN);

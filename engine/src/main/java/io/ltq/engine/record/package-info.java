@@ -6,6 +6,7 @@
  * resume   the time at which a later executor took over
  * row      rank, terms, sort key
  * pin      URL, outcome and relevant triples of a document on which a row of this record depends
+ * reuse    URL and fetch time of the next pin, if that document was reused
  * ending   JSON of the end or error event, time, explanation, manifest; the last item of the log
  * </pre>
  *

@@ -1,6 +1,7 @@
 package io.ltq.engine.spi;
 
 import io.ltq.api.QueryDelay;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
@@ -11,18 +12,24 @@ import java.util.Map;
  * and an increase counts as the interval that ends at the report.
  *
  * <p>Invariant: the total is the length of the union of those intervals, at least that of any one source, and at most
- * {@link QueryDelay#MAX_TOTAL}. Thread-safe.
+ * a limit. Thread-safe.
  */
 public final class DelayAccount {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final TimeSource time;
+    private final long maxTotalNanos;
     private final IntervalUnion union = new IntervalUnion();
     private final Map<QueryDelay.Cause, Long> nanosByCause = new EnumMap<>(QueryDelay.Cause.class);
     private final IdentityHashMap<Object, Map<QueryDelay.Cause, Long>> reportedNanos = new IdentityHashMap<>(2);
     private long totalNanos;
 
     public DelayAccount(TimeSource time) {
+        this(time, QueryDelay.MAX_TOTAL);
+    }
+
+    public DelayAccount(TimeSource time, Duration maxTotal) {
+        maxTotalNanos = maxTotal.toNanos();
         this.time = time;
     }
 
@@ -44,7 +51,7 @@ public final class DelayAccount {
     }
 
     public synchronized long getTotalNanos() {
-        return Math.min(totalNanos, QueryDelay.MAX_TOTAL.toNanos());
+        return Math.min(totalNanos, maxTotalNanos);
     }
 
     public synchronized QueryDelay summarizeDelay() {

@@ -76,6 +76,12 @@ public record FetchContext(
                 queryHash);
     }
 
+    /** Returns the context of a further session of the query, which only unconditional requests after acceptance serve. */
+    public FetchContext withoutCaching() {
+        return new FetchContext(
+                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, 0, predicates, NO_QUERY_HASH);
+    }
+
     public FetchContext withQueryId(String queryId) {
         long hash = UUID.nameUUIDFromBytes(queryId.getBytes(UTF_8)).getLeastSignificantBits();
         return new FetchContext(

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * budget that its documents need. Confined to the query's thread.
  *
  * <p>A tenth of the budget passes at once. Holding back everything would add the round trips of the required path to
- * those of the first row.
+ * those of the first row. Nothing passes in a query that reuses documents, since a required one must not be reused.
  */
 final class RequiredFirstQueue {
     private static final int BUDGET_PER_PASSED_DOCUMENT = 10;
@@ -21,9 +21,11 @@ final class RequiredFirstQueue {
 
     RequiredFirstQueue(TraversalPlan plan, Consumer<Document> frontier) {
         this.frontier = frontier;
-        allowance = plan.rule().required().getStarts().isEmpty()
-                ? Integer.MAX_VALUE
-                : plan.maxDocuments() / BUDGET_PER_PASSED_DOCUMENT;
+        if (plan.rule().required().getStarts().isEmpty()) {
+            allowance = Integer.MAX_VALUE;
+        } else if (plan.refresh() == null || !plan.refresh().allowsReuse()) {
+            allowance = plan.maxDocuments() / BUDGET_PER_PASSED_DOCUMENT;
+        }
     }
 
     void addDocument(Document document) {

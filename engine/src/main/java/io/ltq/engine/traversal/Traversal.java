@@ -25,6 +25,7 @@ import io.ltq.engine.traversal.loading.DocumentLoader;
 import io.ltq.engine.traversal.loading.LoadListener;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import io.ltq.engine.traversal.loading.TripleProjection;
+import io.ltq.engine.traversal.refresh.QueryRefresh;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -66,6 +67,8 @@ public final class Traversal {
 
     private final DocumentLoader loader;
     private final RequestPrioritizer prioritizer;
+    private final StragglerDetector stragglers;
+    private final @Nullable QueryRefresh refresh;
     private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
     private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
     private final Queue<Document> restorableDocuments = new ArrayDeque<>();
@@ -101,6 +104,8 @@ public final class Traversal {
         documents.setFurtherLinkListener(frontier::addFurtherLink);
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         prioritizer = new RequestPrioritizer(evaluator);
+        stragglers = plan.stragglerDetectors().apply(documents);
+        refresh = plan.refresh();
         plan.rule().seeds().forEach(documents::addSeed);
         DemandRule guards = plan.rule().demand();
         demand = guards == null || guards.linkPlan() == null
@@ -158,8 +163,10 @@ public final class Traversal {
      * Sends a batch of requests and returns whether more may be ready. It sends none while a document's links are only
      * partly extracted, because the frontier does not know yet whether that document is a hub. Background requests wait
      * until the responses to the others are processed.
+     *
+     * @param nowMillis see {@link StragglerDetector}
      */
-    public boolean sendRequests() {
+    public boolean sendRequests(int nowMillis) {
         if (loader.isBacklogged()) {
             return false;
         }
@@ -167,21 +174,33 @@ public final class Traversal {
         while (openedCount < REQUESTS_PER_BATCH
                 && !extractor.hasWork()
                 && !loader.isBacklogged()
-                && openNextRequest()) {
+                && openNextRequest(nowMillis)) {
             openedCount++;
         }
         int backgroundCount = loader.hasForegroundResults() || isBackgroundPaused()
                 ? 0
                 : Math.min(unsentBackgroundDocuments.size(), BACKGROUND_REQUESTS_PER_BATCH);
         for (int count = 0; count < backgroundCount && !loader.isBacklogged(); count++) {
-            requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND);
+            requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND, nowMillis);
         }
         if (openedCount + backgroundCount > 0) {
             loader.flushRequests();
         } else if (frontier.getOpenCount() == 0 && !hasWork()) {
             documents.getRedirects().failDeferredRedirects();
         }
-        return openedCount == REQUESTS_PER_BATCH || (!unsentBackgroundDocuments.isEmpty() && !isBackgroundPaused());
+        boolean hasUnsentPrefetches = refresh != null && refresh.sendPrefetches();
+        return openedCount == REQUESTS_PER_BATCH
+                || hasUnsentPrefetches
+                || (hasUnsentRequests() && !isBackgroundPaused());
+    }
+
+    /** Returns whether requests that count as open wait for a later batch. */
+    public boolean hasUnsentRequests() {
+        return !unsentBackgroundDocuments.isEmpty();
+    }
+
+    public StragglerDetector getStragglers() {
+        return stragglers;
     }
 
     /** While paused, background requests are not sent, and their responses are not work and cause no wake-up. */
@@ -328,7 +347,10 @@ public final class Traversal {
     }
 
     public long getRetainedBytes() {
-        return getDocumentBytes() + loader.getRetainedBytes();
+        return getDocumentBytes()
+                + loader.getRetainedBytes()
+                + stragglers.getRetainedBytes()
+                + (refresh == null ? 0 : refresh.getRetainedBytes());
     }
 
     /** Returns the part of {@link #getRetainedBytes} that lasts until the query ends. */
@@ -358,7 +380,7 @@ public final class Traversal {
         return stepCount;
     }
 
-    private boolean openNextRequest() {
+    private boolean openNextRequest(int nowMillis) {
         Document document = frontier.openRequest();
         if (document == null) {
             return false;
@@ -369,17 +391,28 @@ public final class Traversal {
         if (priority == FetchPriority.BACKGROUND) {
             unsentBackgroundDocuments.add(document);
         } else {
-            requestDocument(document, priority);
+            requestDocument(document, priority, nowMillis);
         }
         return true;
     }
 
-    private void requestDocument(Document document, FetchPriority priority) {
+    private void requestDocument(Document document, FetchPriority priority, int nowMillis) {
+        boolean isSeed = isSeedDocument(document);
+        boolean isChanged = refresh != null
+                && refresh.declareDocument(
+                        document.getUrlTerm(), required.getIndexes().contains(document.getIndex()), isSeed);
+        stragglers.openRequest(document.getIndex(), nowMillis, isSeed || isChanged);
         OutgoingLinks links = priority.isNearSeed() && mayHintLinks() ? extractor.findCertainLinks(document) : null;
         if (links != null) {
             loader.hintLinks(document.getUrlTerm(), links, RequestPrioritizer.chooseLinkPriority(document));
         }
         loader.requestDocument(document.getIndex(), document.getUrlTerm(), priority);
+    }
+
+    /** Includes the targets of a seed's redirects: a supplier that was not read is a redirect. */
+    private static boolean isSeedDocument(Document document) {
+        Document supplier = document.getSupplier();
+        return supplier == null || (!supplier.isRead() && isSeedDocument(supplier));
     }
 
     /** Returns whether every link that the rule follows now will be requested, and may be requested at once. */
@@ -439,6 +472,9 @@ public final class Traversal {
     }
 
     private void publishOutcome(Document document, DocumentOutcome outcome) {
+        if (refresh != null) {
+            refresh.settleDocument(document);
+        }
         required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);
         if (outcome instanceof DocumentOutcome.Read) {
@@ -480,6 +516,7 @@ public final class Traversal {
         private void closeRequest(Document document, DocumentOutcome outcome) {
             frontier.closeRequest(document, outcome.kind());
             prioritizer.closeRequest(document);
+            stragglers.closeRequest(document.getIndex(), outcome);
         }
     }
 }

@@ -6,14 +6,23 @@ import io.ltq.engine.traversal.frontier.FairShareFrontier;
 import io.ltq.engine.traversal.frontier.FifoFrontier;
 import io.ltq.engine.traversal.frontier.Frontier;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import io.ltq.engine.traversal.refresh.QueryRefresh;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** What one query traverses, on whose behalf, and its value of NOW(). */
+/**
+ * What one query traverses, on whose behalf, and its value of NOW().
+ *
+ * @param refresh null unless the query reuses, retains or prefetches documents
+ */
 public record TraversalPlan(
         CompiledRule rule,
         int maxDocuments,
         LinkPriority linkPriority,
         FetchContext fetchContext,
-        long nowEpochMillis) {
+        long nowEpochMillis,
+        Function<DocumentTable, StragglerDetector> stragglerDetectors,
+        @Nullable QueryRefresh refresh) {
     Frontier createFrontier(DocumentTable documents) {
         return linkPriority == LinkPriority.FIFO
                 ? new FifoFrontier(maxDocuments)

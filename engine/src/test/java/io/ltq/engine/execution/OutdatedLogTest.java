@@ -158,7 +158,7 @@ class OutdatedLogTest {
         QueryHeader header = RecordReader.readRecords(records).header();
         RecordWriter writer = new RecordWriter(new TermDictionary());
         writer.writeRequest(new QueryHeader(
-                null, logged.build(), hasPodCredential, header.accepted(), header.acceptedAtMillis(), ""));
+                null, logged.build(), hasPodCredential, header.accepted(), header.acceptedAtMillis(), "", null));
         records.set(0, writer.takeRecord());
         records.forEach(record -> record[0] = version);
 

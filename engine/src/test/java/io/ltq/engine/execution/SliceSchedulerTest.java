@@ -39,6 +39,23 @@ class SliceSchedulerTest {
         assertThat(sliceNames).filteredOn("old"::equals).hasSize(20);
     }
 
+    @Test
+    void runsABatchQueryAfterTheOthersAndCountsItsWait() {
+        SliceScheduler old = createScheduler("old", 3);
+        executor.advanceMillis(60_000);
+        SliceScheduler batch = createScheduler("batch", 1);
+        batch.markBatch();
+
+        batch.wakeUp();
+        old.wakeUp();
+        executor.schedulePause(0, 5);
+        executor.runUntil(() -> sliceNames.size() == 4);
+
+        assertThat(sliceNames).containsExactly("old", "old", "old", "batch");
+        assertThat(batch.getYieldedNanos()).isPositive();
+        assertThat(old.getYieldedNanos()).isZero();
+    }
+
     private SliceScheduler createScheduler(String name, int sliceCount) {
         AtomicInteger remainingCount = new AtomicInteger(sliceCount);
         return new SliceScheduler(

@@ -52,13 +52,13 @@ class RecordFormatTest {
         RecordWriter writer = new RecordWriter(dictionary);
         writer.writeRow(300, terms, new int[] {terms[0]});
         assertThat(HexFormat.of().formatHex(writer.takeRecord()))
-                .isEqualTo("03" + "03" + "ac02" + "03" + "030003753a61" + "00" + "05020162" + "01" + "02");
+                .isEqualTo("04" + "03" + "ac02" + "03" + "030003753a61" + "00" + "05020162" + "01" + "02");
     }
 
     @Test
     void refusesUnknownVersion() {
-        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {4, 1})))
+        assertThatThrownBy(() -> RecordReader.readRecords(List.of(new byte[] {5, 1})))
                 .isInstanceOf(LtqException.class)
-                .hasMessageContaining("format version 4");
+                .hasMessageContaining("format version 5");
     }
 }

@@ -43,6 +43,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private final Map<String, FetchResult.Fetched> servedVersions = new HashMap<>();
     private final TripleBlockWriter blockWriter = new TripleBlockWriter();
     private final List<String> requestedPaths = new ArrayList<>();
+    private final List<String> uncachedPaths = new ArrayList<>();
     private final List<String> hintedPaths = new ArrayList<>();
     private final Map<String, FetchPriority> prioritiesByUrl = new HashMap<>();
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
@@ -105,6 +106,11 @@ public final class SimulatedWeb implements DocumentFetcher {
         return Duration.ofNanos(deadlineExtensionNanos);
     }
 
+    /** Returns the paths that sessions with a {@code maxAgeSeconds} of 0 have requested. */
+    public List<String> getUncachedPaths() {
+        return uncachedPaths;
+    }
+
     public List<String> getRequestedPaths() {
         return requestedPaths;
     }
@@ -137,6 +143,9 @@ public final class SimulatedWeb implements DocumentFetcher {
     /** Every other response is parsed here, as an owner would, so that each test meets both forms of a document. */
     private FetchResult serveRequest(FetchContext context, String url, String path) {
         requestedPaths.add(path);
+        if (context.maxAgeSeconds() == 0) {
+            uncachedPaths.add(path);
+        }
         FetchResult result = responsesByPath.containsKey(path) ? responsesByPath.get(path) : generator.apply(path);
         if (!(result instanceof FetchResult.Fetched fetched)) {
             return result;

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** An engine with a simulated clock, web and log. Runs are deterministic. */
+/** An engine with a simulated clock, web and log, in which each directory is a pod. Runs are deterministic. */
 public final class Simulation {
     private final SimulatedScheduler scheduler = new SimulatedScheduler();
     private final SimulatedWeb web = new SimulatedWeb(scheduler);
@@ -27,7 +27,8 @@ public final class Simulation {
     }
 
     public Simulation(EngineConfig config) {
-        engine = new QueryEngine(config, web, scheduler, () -> scheduler, scheduler);
+        engine = new QueryEngine(config, web, scheduler, () -> scheduler, scheduler)
+                .withPodKeys(url -> url.substring(0, url.lastIndexOf('/')));
     }
 
     public static Simulation withLinkPriority(LinkPriority priority) {
@@ -79,6 +80,13 @@ public final class Simulation {
     /** Starts a query and runs until it is accepted. */
     public QueryHandle startQuery(QueryRequest.Builder request, SimulatedLog log) {
         return awaitResult(engine.startQuery(engine.prepareQuery(request.build()), "query-1", Caller.ANONYMOUS, log));
+    }
+
+    /** Starts a query with {@code previous} as its previous one, and runs until it is accepted. */
+    public QueryHandle startRefresh(
+            QueryRequest.Builder request, QueryHandle previous, Caller caller, SimulatedLog log) {
+        request.setPrevious(previous.getAccepted().id());
+        return awaitResult(engine.startQuery(engine.prepareQuery(request.build()), "refresh", caller, log, previous));
     }
 
     /** Resumes the query of {@code log} and runs until the takeover is durable. */

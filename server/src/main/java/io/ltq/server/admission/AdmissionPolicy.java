@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>background</em> query competes with all work, and a foreground query only with foreground work. Queries that
  * could displace many others are background: the very large ones, those of a user who has much running, and those of a
- * new template.
+ * new template. So is a batch query, which also leaves a part of the bucket to those.
  */
 final class AdmissionPolicy {
     /** About how long a document of a homepage stays in flight, which converts between the window and a rate. */
@@ -53,6 +53,9 @@ final class AdmissionPolicy {
 
     /** The share of the window from which a user's further queries are background. */
     private static final double USER_SHARE = 0.05;
+
+    /** From this pressure on, the rest of the background bucket is kept for interactive queries. */
+    private static final double MAX_BATCH_PRESSURE = 0.1;
 
     /** Accepted queries of any size must end, also while others fill the window. */
     private static final double MIN_THROTTLED_SHARE = 0.1;
@@ -341,7 +344,8 @@ final class AdmissionPolicy {
 
     private Ticket createTicket(Submission submission) {
         Ticket ticket = new Ticket(submission, getTemplate(submission));
-        ticket.isBackground = ticket.isVeryLarge()
+        ticket.isBackground = submission.isBatch()
+                || ticket.isVeryLarge()
                 || (double) inFlight.getUserWork(submission.user()) > USER_SHARE * window.getSize()
                 || (ticket.template.isNew() && probe != null);
         return ticket;
@@ -356,7 +360,17 @@ final class AdmissionPolicy {
                 && (ticket.isVeryLarge() || ticket.template.isNew())) {
             return Refusal.NO_SPARE_CAPACITY;
         }
+        if (ticket.submission.isBatch() && !hasRoomForBatch()) {
+            return Refusal.NO_SPARE_CAPACITY;
+        }
         return getBucket(ticket).findRefusal();
+    }
+
+    /** A standing queue shrinks the window, and with it the foreground's bucket, so batch queries stop at half of its target. */
+    private boolean hasRoomForBatch() {
+        return isIdle()
+                || (background.getPressure() < MAX_BATCH_PRESSURE
+                        && cluster.delaySeconds() < getTargetDelaySeconds() - WorkWindow.TARGET_DELAY_SECONDS / 2);
     }
 
     private boolean exceedsComputationLimit(Ticket ticket) {

@@ -4,7 +4,7 @@ package io.ltq.server.admission;
 public enum Refusal {
     CAPACITY("the cluster has no capacity for another query now"),
     NO_SPARE_CAPACITY(
-            "the cluster has no spare capacity now, which a query needs if it is very large, of a new template, or one of many of its user"),
+            "the cluster has no spare capacity now, which a query needs if it is a batch query, very large, of a new template, or one of many of its user"),
     COMPUTATION("the node has no capacity for another compute-bound query now"),
     COLD_START("the node has served few queries since its start, and too many are starting"),
     NODE_OVERLOADED("the node's running queries fill its memory, wait in a long queue or do not end");

@@ -83,14 +83,19 @@ final class Ticket {
 
     /** Returns whether an ordinary query has outlived its timeout, which only the engine's delays can cause. */
     boolean isOverdue() {
-        return !isVeryLarge() && !isComputeBound() && ageSeconds > 1 + submission.timeoutMs() / 1e3;
+        return !isVeryLarge()
+                && !isComputeBound()
+                && !submission.isBatch()
+                && ageSeconds > 1 + submission.timeoutMs() / 1e3;
     }
 
-    /** A large cost may be that of skipped URLs, which {@code maxDocuments} does not bound. */
+    /** A large cost may be that of skipped URLs, which {@code maxDocuments} does not bound. Nor does it bound prefetches. */
     private double predictWork() {
         double work = template.predictCost(submission.user()).work();
         return work > MAX_ORDINARY_WORK
                 ? work
-                : Math.min(work, (double) QueryUsage.OVERHEAD_WORK + submission.maxDocuments());
+                : Math.max(
+                        submission.prefetchCount(),
+                        Math.min(work, (double) QueryUsage.OVERHEAD_WORK + submission.maxDocuments()));
     }
 }

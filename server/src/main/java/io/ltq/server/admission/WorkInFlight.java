@@ -37,7 +37,7 @@ final class WorkInFlight {
         return veryLargeWork;
     }
 
-    /** Returns the whole work of the running queries of {@code user}, including what is done. */
+    /** Returns the whole work of the running interactive queries of {@code user}, including what is done. */
     long getUserWork(String user) {
         return workByUser.getOrDefault(user, 0L);
     }
@@ -50,6 +50,9 @@ final class WorkInFlight {
             backgroundWork += work;
         } else {
             foregroundWork += work;
+        }
+        if (ticket.submission.isBatch()) {
+            return;
         }
         long userWork = getUserWork(ticket.submission.user()) + sign * ticket.getExpectedWork();
         workByUser.compute(ticket.submission.user(), (user, previous) -> userWork == 0 ? null : userWork);

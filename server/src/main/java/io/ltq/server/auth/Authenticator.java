@@ -123,7 +123,7 @@ public final class Authenticator {
             throw Jwts.createRejection(
                     "the token is bound to a key (cnf claim), so it needs 'Authorization: DPoP' and a proof");
         }
-        return new Identity(claims.user(), new PodCredential.Bearer(token));
+        return new Identity(claims.user(), claims.clientId(), new PodCredential.Bearer(token));
     }
 
     private CompletableFuture<Identity> identifyKeyHolder(AuthRequest request, String token, Claims claims) {
@@ -133,7 +133,7 @@ public final class Authenticator {
                     "the token is not bound to a key (cnf claim), so it needs 'Authorization: Bearer'");
         }
         // Without the key, the token reads no pod.
-        Identity identity = new Identity(claims.user(), new PodCredential.Withheld());
+        Identity identity = new Identity(claims.user(), claims.clientId(), new PodCredential.Withheld());
         if (request.isForwarded()) {
             return CompletableFuture.completedFuture(identity);
         }

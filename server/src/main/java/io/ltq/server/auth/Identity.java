@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The sender of a request.
  *
  * @param user the issuer, a space, and the WebID or subject; null for an anonymous request
+ * @param clientId the application to which the user's token was issued, if it names one
  * @param credential the credential toward pods unless the request brings another
  * @param owner whose queries the sender may see: the user, else the hashes of the pod credentials, else null for everyone's
  * @param keyOwners the owners of the sender's idempotency keys, which a renewed {@code dpop} token must find again
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Identity(
         @Nullable String user,
+        @Nullable String clientId,
         @Nullable PodCredential credential,
         @Nullable String owner,
         List<String> keyOwners,
@@ -32,11 +34,15 @@ public record Identity(
     public record Renewal(PodCredential.Dpop credential, String owner) {}
 
     public Identity(@Nullable String user, @Nullable PodCredential credential) {
-        this(user, credential, user, Stream.ofNullable(user).toList(), List.of());
+        this(user, null, credential);
+    }
+
+    public Identity(@Nullable String user, @Nullable String clientId, @Nullable PodCredential credential) {
+        this(user, clientId, credential, user, Stream.ofNullable(user).toList(), List.of());
     }
 
     static Identity ofCredentialOwner(String owner) {
-        return new Identity(null, null, owner, List.of(owner), List.of());
+        return new Identity(null, null, null, owner, List.of(owner), List.of());
     }
 
     /** Binds to both credentials, so that either proves the ownership of a query, and a new query belongs to both. */
@@ -50,6 +56,7 @@ public record Identity(
             return first;
         }
         return new Identity(
+                null,
                 null,
                 null,
                 first.owner + OWNER_SEPARATOR + second.owner,
@@ -81,7 +88,7 @@ public record Identity(
         }
         String keyOwner = prefix + " " + hashValue(List.of(tokenUser, claims.getKeyThumbprint()));
         return new Identity(
-                null, null, keyOwner + tokenSuffix, List.of(keyOwner), List.of(new Renewal(dpop, keyOwner)));
+                null, null, null, keyOwner + tokenSuffix, List.of(keyOwner), List.of(new Renewal(dpop, keyOwner)));
     }
 
     /** Returns {@link #owner} as if all {@link #renewals} were verified. */

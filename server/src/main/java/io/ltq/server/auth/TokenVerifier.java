@@ -12,6 +12,7 @@ import java.text.ParseException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -38,10 +39,12 @@ final class TokenVerifier {
      *
      * @param issuer without a trailing slash
      * @param keyThumbprint that of the key to which the token is bound; null for a bearer token
+     * @param clientId the claim {@code client_id}, else {@code azp}
      */
     record Claims(
             String issuer,
             String user,
+            @Nullable String clientId,
             @Nullable String webId,
             List<String> audiences,
             @Nullable String keyThumbprint,
@@ -175,6 +178,7 @@ final class TokenVerifier {
         return new Claims(
                 TrustedIssuers.normalizeIssuer(issuer),
                 TrustedIssuers.formatUser(issuer, subject),
+                Objects.toString(claims.getClaim(claims.getClaim("client_id") == null ? "azp" : "client_id"), null),
                 webId,
                 claims.getAudience(),
                 readKeyThumbprint(claims),

@@ -85,6 +85,7 @@ public final class LocalQueries {
             }
             iterator.remove();
             endedBytes -= oldest.sizeBytes();
+            oldest.location().query().releaseDocuments();
         }
     }
 
@@ -164,7 +165,11 @@ public final class LocalQueries {
         EndedQuery replaced = endedQueries.put(
                 new CacheKey(location.query().getAccepted().id(), writer),
                 new EndedQuery(location, sizeBytes, time.getNanos(), lifetimeNanos));
-        endedBytes += sizeBytes - (replaced == null ? 0 : replaced.sizeBytes());
+        endedBytes += sizeBytes;
+        if (replaced != null) {
+            endedBytes -= replaced.sizeBytes();
+            replaced.location().query().releaseDocuments();
+        }
         evictQueries();
     }
 }

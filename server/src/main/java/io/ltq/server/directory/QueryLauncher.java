@@ -62,16 +62,24 @@ public final class QueryLauncher {
         });
     }
 
-    /** Starts an admitted query. The future completes once its id survives a crash of this node. */
+    /**
+     * Starts an admitted query. The future completes once its id survives a crash of this node.
+     *
+     * @param previous the query that {@code request} names as such, if this node has it
+     */
     public CompletableFuture<QueryHandle> startQuery(
-            QueryRequest request, Identity identity, AdmissionController.Permit permit, IdReservation reservation) {
+            QueryRequest request,
+            Identity identity,
+            AdmissionController.Permit permit,
+            IdReservation reservation,
+            @Nullable QueryHandle previous) {
         Caller caller = createCaller(identity, request.podCredential());
         CredentialUpdater updater = new CredentialUpdater(caller.credential());
         CompletableFuture<Void> registration = new CompletableFuture<>();
         CompletableFuture<QueryHandle> start = prepareQuery(request, permit.getUser(), () -> true)
                 .thenCompose(prepared -> createReservedLog(reservation, registration)
                         .thenCompose(log -> decorateEngine(permit, updater)
-                                .startQuery(prepared, log.queryId(), caller, log.log())));
+                                .startQuery(prepared, log.queryId(), caller, log.log(), previous)));
         return registerQuery(start, permit, updater, "submission")
                 .whenComplete((query, failure) -> registration.complete(null));
     }
@@ -128,15 +136,15 @@ public final class QueryLauncher {
     /** Gives {@code query}, if it runs here, the credential that a takeover by this resume would give it. */
     CompletableFuture<Void> renewCredential(QueryHandle query, Identity identity, QueryIntent.Resume resume) {
         CredentialUpdater updater = credentialUpdaters.get(query);
-        PodCredential credential = query.requiresPodCredential()
-                ? resume.podCredential()
-                : createCaller(identity, resume.podCredential()).credential();
+        Caller caller = createCaller(identity, resume.podCredential());
+        PodCredential credential = query.requiresPodCredential() ? resume.podCredential() : caller.credential();
         if (updater == null || credential == null || updater.hasCredential(credential)) {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.runAsync(
                 () -> {
                     validateCredential(credential);
+                    query.changeCaller(caller);
                     updater.updateCredential(credential);
                 },
                 workers);
@@ -173,6 +181,8 @@ public final class QueryLauncher {
 
     private static Caller createCaller(Identity identity, @Nullable PodCredential podCredential) {
         return new Caller(
-                identity.bindTo(podCredential).owner(), podCredential != null ? podCredential : identity.credential());
+                identity.bindTo(podCredential).owner(),
+                podCredential != null ? podCredential : identity.credential(),
+                Caller.computeReuseScope(identity.user(), identity.clientId(), podCredential));
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.server.queries;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Identity;
@@ -93,7 +94,11 @@ final class KeyedSubmitter {
         }
 
         private CompletableFuture<Void> reserveId(String queryId) {
-            Duration timeout = Duration.ofMillis(request.timeoutMs());
+            // The registry allows for the delays of an interactive query.
+            Duration timeout = (request.isBatch()
+                            ? QueryDelay.MAX_BATCH_TOTAL.minus(QueryDelay.MAX_TOTAL)
+                            : Duration.ZERO)
+                    .plusMillis(request.timeoutMs());
             CompletableFuture<Void> reservation = CompletableFuture.completedFuture(null);
             for (IdempotencyKey key : ownerKeys) {
                 reservation = reservation

@@ -9,7 +9,10 @@ import io.ltq.server.admission.Submission;
 import io.ltq.server.auth.Identity;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.IdReservation;
+import io.ltq.server.directory.QueryDirectory;
+import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLauncher;
+import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
@@ -17,22 +20,36 @@ import io.ltq.server.http.IndeterminateCallException;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a new query on a much less loaded node, else on this one if it has room, else answers {@code busy}. Thread-safe. */
+/**
+ * Runs a new query on the node that has its {@code previous} one or on a much less loaded node, else on this one if it has
+ * room, else answers {@code busy}. Thread-safe.
+ */
 public final class QuerySubmitter {
     /** Covers a late lease renewal or the replacement of a ledger. */
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
 
+    /** After this, a traversal without the previous query would be well under way. */
+    private static final Duration PREVIOUS_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
     private final Readiness readiness;
+    private final QueryDirectory directory;
     private final AdmissionController admission;
     private final QueryLauncher launcher;
     private final Forwarder forwarder;
 
     public QuerySubmitter(
-            Readiness readiness, AdmissionController admission, QueryLauncher launcher, Forwarder forwarder) {
+            Readiness readiness,
+            AdmissionController admission,
+            QueryLauncher launcher,
+            QueryDirectory directory,
+            Forwarder forwarder) {
+        this.directory = directory;
         this.readiness = readiness;
         this.admission = admission;
         this.launcher = launcher;
@@ -81,6 +98,8 @@ public final class QuerySubmitter {
         /** The failure of an attempt that may have sent requests. It replaces a later {@code busy}, which means that nothing ran. */
         private @Nullable Throwable indeterminateFailure;
 
+        private @Nullable QueryHandle previous;
+
         SubmissionCall(
                 ApiCall call,
                 Identity identity,
@@ -96,15 +115,43 @@ public final class QuerySubmitter {
         }
 
         Future<Void> submitQuery(Duration headerTimeout) {
-            Member peer = call.isForwarded() ? null : admission.findLessLoadedPeer(submission);
-            if (peer == null) {
-                return submitLocally();
+            return locatePrevious().compose(previousNode -> {
+                if (call.isForwarded() || previous != null) {
+                    return submitLocally();
+                }
+                Member peer = previousNode != null ? previousNode : admission.findLessLoadedPeer(submission);
+                return peer == null ? submitLocally() : forwardQuery(peer, headerTimeout);
+            });
+        }
+
+        /**
+         * Sets {@link #previous} if this node has that query, in memory or from its log, or else returns the node that has
+         * it. The query runs without one that cannot be found, whatever the cause.
+         */
+        private Future<@Nullable Member> locatePrevious() {
+            if (request.previous() == null) {
+                return Future.succeededFuture();
             }
+            CompletableFuture<QueryLocation> lookup = directory.locateQuery(
+                    request.previous(), identity.bindTo(request.podCredential()), new QueryIntent.Read());
+            return call.adaptFuture(lookup)
+                    .timeout(PREVIOUS_LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .transform(result -> {
+                        lookup.cancel(false);
+                        previous = result.result() instanceof QueryLocation.Local local ? local.query() : null;
+                        return Future.succeededFuture(
+                                result.result() instanceof QueryLocation.Remote remote ? remote.member() : null);
+                    });
+        }
+
+        private Future<Void> forwardQuery(Member peer, Duration headerTimeout) {
             return forwarder.forwardCall(call, peer, headerTimeout).recover(failure -> {
                 if (failure instanceof IndeterminateCallException) {
                     indeterminateFailure = failure;
                 }
-                return call.isUnanswered() ? submitLocally() : Future.failedFuture(failure);
+                return call.isUnanswered()
+                        ? locatePrevious().compose(unused -> submitLocally())
+                        : Future.failedFuture(failure);
             });
         }
 
@@ -137,8 +184,8 @@ public final class QuerySubmitter {
             if (admission.isAwaitingEstimate(submission) && call.mayRetry(AdmissionController.getEstimateTimeout())) {
                 return call.awaitRetryInterval().compose(unused -> startQuery());
             }
-            return call.adaptFuture(
-                            launcher.startQuery(request, identity, admission.admitQuery(submission), reservation))
+            return call.adaptFuture(launcher.startQuery(
+                            request, identity, admission.admitQuery(submission), reservation, previous))
                     .andThen(result -> {
                         if (result.failed() && Failures.hasCode(result.cause(), ErrorCode.UNAVAILABLE)) {
                             indeterminateFailure = result.cause();

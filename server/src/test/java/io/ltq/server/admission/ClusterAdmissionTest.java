@@ -202,6 +202,23 @@ class ClusterAdmissionTest {
         assertThat(greedy.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 60})
+    void givesABatchJobOfManyUsersOnlyTheRemainingCapacity(int nodeCount) {
+        double capacity = nodeCount * NODE_CAPACITY;
+        SimulatedClient job = new SimulatedClient(null, 2 * capacity);
+        job.isBatch = true;
+        SimulatedClient others = new SimulatedClient(null, 0.5 * capacity);
+        SimulatedCluster cluster = new SimulatedCluster(
+                IntStream.range(0, nodeCount).mapToDouble(index -> 1).toArray());
+        cluster.offerLoad(20, others.queriesPerSecond);
+
+        cluster.runClients(60, job, others);
+        assertThat(others.getBusyShare()).isZero();
+        assertThat(others.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+        assertThat(job.getAcceptedRate()).isGreaterThan(0.3 * capacity);
+    }
+
     @Test
     void acceptsOrdinaryQueriesBesideFiftyHubQueriesOfAnUnknownTemplate() {
         SimulatedCluster cluster = createSixtyNodes(1);

@@ -13,6 +13,7 @@ final class SimulatedClient {
     /** For each accepted query, the time of its last response over that time without queues. */
     final List<Double> latencyRatios = new ArrayList<>();
 
+    boolean isBatch;
     int submittedCount;
     int acceptedCount;
     int forwardedCount;

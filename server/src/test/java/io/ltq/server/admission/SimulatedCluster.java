@@ -47,8 +47,13 @@ final class SimulatedCluster {
 
     void submitQuery(SimulatedClient client, int templateHash, int documentCount) {
         String user = client.user != null ? client.user : "user-" + random.nextLong();
-        Submission submission =
-                new Submission(user, templateHash, QueryRequest.DEFAULT_MAX_DOCUMENTS, QueryRequest.DEFAULT_TIMEOUT_MS);
+        Submission submission = new Submission(
+                user,
+                templateHash,
+                QueryRequest.DEFAULT_MAX_DOCUMENTS,
+                QueryRequest.DEFAULT_TIMEOUT_MS,
+                0,
+                client.isBatch);
         int receiverIndex = random.nextInt(nodes.size());
         SimulatedNode receiver = nodes.get(receiverIndex);
         SimulatedNode peer = receiver.policy.selectPeer(

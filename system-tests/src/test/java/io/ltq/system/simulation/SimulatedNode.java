@@ -125,7 +125,7 @@ final class SimulatedNode {
                                 admission.addTemplate(submission, prepared);
                             }
                             return launcher.startQuery(
-                                    request, identity, admission.admitQuery(submission), IdReservation.NONE);
+                                    request, identity, admission.admitQuery(submission), IdReservation.NONE, null);
                         },
                         apiThread);
     }

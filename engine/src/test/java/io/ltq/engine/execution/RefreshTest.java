@@ -1,0 +1,253 @@
+package io.ltq.engine.execution;
+
+import static io.ltq.engine.simulation.SimulatedWeb.ORIGIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Completeness;
+import io.ltq.api.ManifestEntry;
+import io.ltq.api.QueryPriority;
+import io.ltq.api.QueryRequest;
+import io.ltq.api.Reachability;
+import io.ltq.api.Reason;
+import io.ltq.engine.simulation.SimulatedLog;
+import io.ltq.engine.simulation.SimulatedWeb;
+import io.ltq.engine.simulation.Simulation;
+import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.FetchResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code previous}, {@code reuseSeconds}, {@code changed} and {@code prefetch}, one rule at a time. */
+class RefreshTest {
+    private static final String VALUES = "select ?v { <me> :item ?item . ?item :value ?v }";
+
+    private final Simulation simulation = new Simulation();
+    private final SimulatedWeb web = simulation.getWeb();
+
+    @BeforeEach
+    void createWeb() {
+        web.putTurtle("me", "<me> :item <a>, <b> .");
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :value 1 ; :label 'text' ."));
+    }
+
+    @Test
+    void reusesEveryFinalOutcomeWithoutRequest() {
+        web.putTurtle("me", "<me> :item <a>, <denied>, <absent>, <image>, <moved> .");
+        web.putResponse("denied", new FetchResult.Denied(403));
+        web.putResponse("absent", new FetchResult.Absent(404));
+        web.putResponse("image", new FetchResult.NotRdf("image/png"));
+        web.putResponse("moved", SimulatedWeb.createRedirect("b"));
+        QueryHandle first = simulation.runQuery(createRequest());
+        QueryHandle second = refreshQuery(first, createRequest().setReuseSeconds(10));
+
+        assertThat(second.getAccepted().previousUsed()).isTrue();
+        assertThat(web.getRequestedPaths()).isEmpty();
+        assertThat(Simulation.summarizeManifest(second)).isEqualTo(Simulation.summarizeManifest(first));
+        assertThat(listReusedPaths(second)).hasSize(7);
+        assertThat(Simulation.getEnd(second).reusedCount()).isEqualTo(7);
+        assertThat(second.iterateManifest()).toIterable().allMatch(entry -> entry.fetchedAt() != null);
+    }
+
+    @Test
+    void prolongsNoDocumentAlongChain() {
+        QueryHandle query = simulation.runQuery(createRequest());
+        List<Integer> reusedCounts = new ArrayList<>();
+        for (int index = 0; index < 4; index++) {
+            simulation.getScheduler().advanceMillis(4_000);
+            query = refreshQuery(query, createRequest().setReuseSeconds(10));
+            reusedCounts.add(Simulation.getEnd(query).reusedCount());
+        }
+        assertThat(reusedCounts).containsExactly(3, 3, 0, 3);
+    }
+
+    @Test
+    void ignoresPreviousOfAnotherScope() {
+        QueryHandle first = simulation.runQuery(createRequest());
+        for (Caller caller : List.of(new Caller("bob", null, "scope of bob"), new Caller(null, null))) {
+            QueryHandle second = simulation.finishQuery(simulation.startRefresh(
+                    createRequest().setReuseSeconds(10), first, caller, simulation.createLog()));
+            assertThat(second.getAccepted().previousUsed()).isFalse();
+            assertThat(listReusedPaths(second)).isEmpty();
+            assertThat(web.listRequestedPaths(FetchPriority.PREFETCH)).isEmpty();
+        }
+    }
+
+    @Test
+    void reusesDocumentsOfRunningQuery() {
+        web.setDelayMillis(path -> path.equals("b") ? 1_000 : 10);
+        QueryHandle first = simulation.startQuery(createRequest(), simulation.createLog());
+        simulation.getScheduler().advanceMillis(100);
+        assertThat(listReusedPaths(refreshQuery(first, createRequest().setReuseSeconds(10))))
+                .containsExactlyInAnyOrder("me", "a");
+    }
+
+    @Test
+    void reusesBlockOnlyIfItHasAllPredicates() {
+        web.putTurtle("me", "<me> :item <a>, <b>, <c>, <d> .");
+        String withLabels = "select * { <me> :item ?item . ?item :value ?v ; :label ?label }";
+        QueryHandle wide =
+                simulation.runQuery(Simulation.createRequest(withLabels).setRetainDocuments(true));
+        QueryHandle narrow = refreshQuery(wide, createRequest().setReuseSeconds(10));
+        assertThat(listReusedPaths(narrow)).hasSize(5);
+
+        // Every other document has come as a whole body.
+        QueryHandle wideAgain =
+                refreshQuery(narrow, Simulation.createRequest(withLabels).setReuseSeconds(10));
+        assertThat(listReusedPaths(wideAgain)).hasSize(2);
+        assertThat(wideAgain.getRowCount()).isEqualTo(4);
+    }
+
+    @Test
+    void reusesNoRequiredDocumentThatTheRuleReachesFirst() {
+        web.putTurtle("me", "<me> :item <a>, <b> ; :settings <settings> .");
+        web.putTurtle("settings", "<settings> :blockList <a> .");
+        QueryHandle first = simulation.runQuery(createRequest().setRequired(":settings/:blockList"));
+        QueryHandle second = refreshQuery(
+                first, createRequest().setRequired(":settings/:blockList").setReuseSeconds(10));
+        assertThat(listReusedPaths(second)).containsExactly("b");
+    }
+
+    @Test
+    void requestsAnonymousCopyAndFailuresAgain() {
+        web.putTurtle("me", "<me> :item <copy>, <malformed>, <error>, <limited> .");
+        web.putResponse("copy", ((FetchResult.Fetched) SimulatedWeb.createTurtle("")).asAnonymousCopy());
+        web.putTurtle("malformed", "truncated");
+        web.putResponse("error", new FetchResult.Missed(Reason.HTTP_ERROR, 503, "status 503"));
+        web.putResponse("limited", new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0));
+        refreshQuery(simulation.runQuery(createRequest()), createRequest().setReuseSeconds(10));
+        assertThat(web.getRequestedPaths()).containsOnly("copy", "malformed", "error", "limited");
+    }
+
+    @Test
+    void skipsRecentTimeoutUnlessSeedOrChanged() {
+        web.putResponse("b", new FetchResult.Missed(Reason.TIMEOUT, 0, "no response"));
+        QueryHandle first = simulation.runQuery(createRequest());
+        simulation.getScheduler().advanceMillis(6_000);
+        QueryHandle second = refreshQuery(first, createRequest().setReuseSeconds(10));
+        assertThat(Simulation.summarizeManifest(second)).containsEntry("b", "pod_unavailable");
+        assertThat(listReusedPaths(second)).containsExactlyInAnyOrder("me", "a");
+
+        for (QueryRequest.Builder request : List.of(
+                createRequest().setSeeds(listUrls("me", "b")), createRequest().setChanged(listUrls("b")))) {
+            assertThat(Simulation.summarizeManifest(refreshQuery(second, request.setReuseSeconds(10))))
+                    .containsEntry("b", "timeout");
+        }
+        simulation.getScheduler().advanceMillis(6_000);
+        assertThat(Simulation.summarizeManifest(
+                        refreshQuery(second, createRequest().setReuseSeconds(10))))
+                .containsEntry("b", "timeout");
+    }
+
+    @Test
+    void readsChangedDocumentAndItsTargetsPastCaches() {
+        web.putTurtle("me", "<me> :item <a>, <b>, <moved> .");
+        web.putResponse("moved", SimulatedWeb.createRedirect("a"));
+        QueryHandle first = simulation.runQuery(createRequest());
+        QueryHandle second =
+                refreshQuery(first, createRequest().setReuseSeconds(10).setChanged(listUrls("moved#it", "unreached")));
+        assertThat(web.getUncachedPaths()).containsExactlyInAnyOrder("moved", "a");
+        assertThat(listReusedPaths(second)).containsExactlyInAnyOrder("me", "b");
+    }
+
+    @Test
+    void readsChangedDocumentInAnySpellingWithoutPrevious() {
+        web.putResponse("a", SimulatedWeb.createRedirect("c"));
+        simulation.runQuery(createRequest().setChanged(List.of("HTTPS://Pods.test:443/%61")));
+        assertThat(web.getUncachedPaths()).containsExactly("a", "c");
+    }
+
+    @Test
+    void prefetchesInOneRoundAndIgnoresUnreachedDocuments() {
+        web.putTurtle("stray", "<me> :item <stray> . <stray> :value 2 .");
+        web.setDelayMillis(path -> switch (path) {
+            case "me" -> 110;
+            case "hanging" -> 3_000;
+            default -> 100;
+        });
+        QueryHandle query =
+                simulation.runQuery(createRequest().setPrefetch(listUrls("me", "a#it", "a", "b", "stray", "hanging")));
+        assertThat(web.getRequestedPaths()).containsExactly("me", "a", "b", "stray", "hanging");
+        assertThat(simulation.getScheduler().getElapsedMillis()).isLessThan(150);
+        assertThat(Simulation.summarizeManifest(query)).containsOnlyKeys("me", "a", "b");
+        assertThat(Simulation.getEnd(query).status()).isEqualTo(Completeness.COMPLETE);
+        assertThat(listReusedPaths(query)).isEmpty();
+    }
+
+    @Test
+    void prefetchesOnlyWithinScope() {
+        simulation.runQuery(createRequest()
+                .setReachability(new Reachability(Reachability.Rule.QUERY, null, listUrls("a")))
+                .setPrefetch(listUrls("a", "b", "a/../b")));
+        assertThat(web.getRequestedPaths()).containsOnly("me", "a");
+    }
+
+    @Test
+    void prefetchesDocumentsOfPreviousThatRetainedNone() {
+        web.setDelayMillis(path -> path.equals("me") ? 20 : 10);
+        QueryHandle second =
+                refreshQuery(simulation.runQuery(VALUES), createRequest().setReuseSeconds(10));
+        assertThat(web.listRequestedPaths(FetchPriority.PREFETCH)).containsExactlyInAnyOrder("a", "b");
+        assertThat(Simulation.getEnd(second).reusedCount()).isZero();
+    }
+
+    @Test
+    void keepsLoggedReuseAfterTakeover() {
+        QueryHandle first = simulation.runQuery(createRequest());
+        web.setDelayMillis(path -> 1_000);
+        SimulatedLog log = simulation.createLog();
+        QueryHandle interrupted = simulation.startRefresh(
+                createRequest().setReuseSeconds(10).setChanged(listUrls("b")), first, Caller.ANONYMOUS, log);
+        simulation.getScheduler().advanceMillis(100);
+        interrupted.abandonQuery();
+        simulation.awaitResult(interrupted.getStopFuture());
+
+        QueryHandle resumed = simulation.finishQuery(simulation.resumeQuery(log.createSuccessor()));
+        assertThat(resumed.getAccepted().previousUsed()).isTrue();
+        assertThat(listReusedPaths(resumed)).containsExactlyInAnyOrder("me", "a");
+        assertThat(web.getUncachedPaths()).containsExactly("b", "b");
+    }
+
+    @Test
+    void retainsNothingThatAnotherCredentialMayHaveRead() {
+        QueryHandle first = simulation.startQuery(createRequest(), simulation.createLog());
+        first.changeCaller(new Caller(null, null, "another scope"));
+        simulation.finishQuery(first);
+        assertThat(simulation.getEngine().getStatistics().getRetainedDocumentBytes())
+                .isZero();
+        assertThat(listReusedPaths(refreshQuery(first, createRequest().setReuseSeconds(10))))
+                .isEmpty();
+    }
+
+    @Test
+    void sendsEveryRequestOfBatchQueryWithItsPriority() {
+        simulation.runQuery(Simulation.createRequest(VALUES).setPriority(QueryPriority.BATCH));
+        assertThat(web.listRequestedPaths(FetchPriority.BATCH)).containsExactlyInAnyOrder("me", "a", "b");
+    }
+
+    private static QueryRequest.Builder createRequest() {
+        return Simulation.createRequest(VALUES).setRetainDocuments(true);
+    }
+
+    private static List<String> listUrls(String... paths) {
+        return Stream.of(paths).map(path -> ORIGIN + path).toList();
+    }
+
+    private static List<String> listReusedPaths(QueryHandle query) {
+        List<ManifestEntry> entries = new ArrayList<>();
+        query.iterateManifest().forEachRemaining(entries::add);
+        return entries.stream()
+                .filter(entry -> entry.reused() != null)
+                .map(ManifestEntry::url)
+                .map(url -> url.replace(ORIGIN, ""))
+                .toList();
+    }
+
+    private QueryHandle refreshQuery(QueryHandle previous, QueryRequest.Builder request) {
+        web.getRequestedPaths().clear();
+        return simulation.finishQuery(
+                simulation.startRefresh(request, previous, Caller.ANONYMOUS, simulation.createLog()));
+    }
+}
