@@ -3,12 +3,15 @@ package io.ltq.cluster.log.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.log.metadata.BookieRegistry;
 import io.ltq.cluster.log.metadata.Registration;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.auth.AuthCallbacks;
 import org.apache.bookkeeper.auth.AuthToken;
@@ -29,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientHandshake implements ClientAuthProvider.Factory {
     static final String REGISTRY_PROPERTY = "ltq.bookieRegistry";
 
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(
+            ClusterTimes.RETRY_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
+
     private @Nullable BookieRegistry registry;
     private boolean usesTls;
 
@@ -44,10 +50,25 @@ public final class ClientHandshake implements ClientAuthProvider.Factory {
         CompletableFuture<Void> transportReady =
                 usesTls ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
         return new ClientAuthProvider() {
+            private volatile boolean isClosed;
+
             @Override
             public void init(AuthCallbacks.GenericCallback<AuthToken> request) {
-                transportReady.thenRun(
-                        () -> request.operationComplete(BKException.Code.OK, AuthToken.wrap(new byte[0])));
+                transportReady.thenRun(() -> sendRequest(request));
+            }
+
+            /** BookKeeper learns of its own channel late if the thread that connects is preempted. The reply could not be checked before. */
+            private void sendRequest(AuthCallbacks.GenericCallback<AuthToken> request) {
+                if (connection.getRemoteAddr() != null) {
+                    request.operationComplete(BKException.Code.OK, AuthToken.wrap(new byte[0]));
+                } else if (!isClosed) {
+                    RETRY_EXECUTOR.execute(() -> sendRequest(request));
+                }
+            }
+
+            @Override
+            public void close() {
+                isClosed = true;
             }
 
             @Override
