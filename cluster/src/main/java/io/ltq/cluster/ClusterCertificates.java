@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -37,22 +38,56 @@ public record ClusterCertificates(Path directory) {
      * @throws FileAlreadyExistsException if {@code directory} holds certificates already; nothing is overwritten
      */
     public static ClusterCertificates generate(Path directory) throws IOException {
+        X509Bundle member = issueMemberCertificate();
+        return writeFiles(
+                directory, member.getRootCertificatePEM(), member.getCertificatePathPEM(), member.getPrivateKeyPEM());
+    }
+
+    /**
+     * Writes the three sets of files by which a running cluster replaces these certificates, to {@code step-1} to
+     * {@code step-3} in {@code outputDirectory}. Processes with successive sets accept each other: the first adds the new
+     * authority, the second presents the new certificate, and the third removes the old authority.
+     */
+    public List<ClusterCertificates> generateRotation(Path outputDirectory) throws IOException {
+        requireReadableFiles();
+        X509Bundle member = issueMemberCertificate();
+        String bothAuthorities =
+                Files.readString(getAuthorityFile()).stripTrailing() + "\n" + member.getRootCertificatePEM();
+        return List.of(
+                writeFiles(
+                        outputDirectory.resolve("step-1"),
+                        bothAuthorities,
+                        Files.readString(getCertificateFile()),
+                        Files.readString(getKeyFile())),
+                writeFiles(
+                        outputDirectory.resolve("step-2"),
+                        bothAuthorities,
+                        member.getCertificatePathPEM(),
+                        member.getPrivateKeyPEM()),
+                writeFiles(
+                        outputDirectory.resolve("step-3"),
+                        member.getRootCertificatePEM(),
+                        member.getCertificatePathPEM(),
+                        member.getPrivateKeyPEM()));
+    }
+
+    private static ClusterCertificates writeFiles(
+            Path directory, String authorityPem, String certificatePem, String keyPem) throws IOException {
         ClusterCertificates files = new ClusterCertificates(directory);
         for (Path file : files.listFiles()) {
             if (Files.exists(file)) {
                 throw new FileAlreadyExistsException(file.toString(), null, "exists; choose another directory");
             }
         }
-        X509Bundle member = issueMemberCertificate();
         Files.createDirectories(directory);
         if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
             Files.createFile(
                     files.getKeyFile(),
                     PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         }
-        Files.writeString(files.getKeyFile(), member.getPrivateKeyPEM());
-        Files.writeString(files.getCertificateFile(), member.getCertificatePathPEM());
-        Files.writeString(files.getAuthorityFile(), member.getRootCertificatePEM());
+        Files.writeString(files.getKeyFile(), keyPem);
+        Files.writeString(files.getCertificateFile(), certificatePem);
+        Files.writeString(files.getAuthorityFile(), authorityPem);
         return files;
     }
 
@@ -129,8 +164,9 @@ public record ClusterCertificates(Path directory) {
                 .notBefore(Instant.EPOCH)
                 .notAfter(Instant.now().plus(VALIDITY));
         try {
+            // ZooKeeper keeps only one trusted certificate per subject, and a rotation trusts two.
             X509Bundle authority = template.copy()
-                    .subject("CN=ltq cluster authority")
+                    .subject("CN=ltq cluster authority " + UUID.randomUUID())
                     .setIsCertificateAuthority(true)
                     .setKeyUsage(true, KeyUsage.keyCertSign)
                     .buildSelfSigned();
