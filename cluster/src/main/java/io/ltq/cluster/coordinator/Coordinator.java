@@ -76,6 +76,11 @@ public final class Coordinator implements AutoCloseable {
         return new CoordinatorAddress(config.getAddress().host(), clientPort.join()).toString();
     }
 
+    /** Returns whether this server is standalone, or leads a majority, or has caught up with such a leader. */
+    boolean isServing() {
+        return runner.isServing();
+    }
+
     /** Blocks until the server has stopped, and throws if it failed. */
     public void awaitTermination() throws IOException {
         try {

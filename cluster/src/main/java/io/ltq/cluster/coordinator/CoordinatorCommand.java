@@ -1,11 +1,15 @@
 package io.ltq.cluster.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.ZoneOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +65,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
     private boolean bootstrap;
 
     @Option(
+            names = "--auto-bootstrap",
+            description =
+                    "With an empty --data-dir, start a new ensemble if all other coordinators answer and are empty too. It replaces --bootstrap, and may stay set.")
+    private boolean autoBootstrap;
+
+    @Option(
             names = "--trust-data-dir",
             description =
                     "Vote without asking the other coordinators whether --data-dir is current. For a restart while"
@@ -70,14 +80,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Option(
             names = "--metrics-port",
             paramLabel = "PORT",
-            description = "Serve this process's CPU time at /metrics, in the Prometheus format.")
+            description =
+                    "Serve this process's CPU time at /metrics, in the Prometheus format, and its readiness at /readyz.")
     private @Nullable Integer metricsPort;
 
     @Mixin
     private final ZoneOption zoneOption = new ZoneOption();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (bootstrap) {
             Coordinator.bootstrap(dataDirectory);
             return 0;
@@ -89,12 +100,20 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 certificateDirectory == null ? null : new ClusterCertificates(certificateDirectory),
                 trustDataDirectory,
                 zoneOption.getZone());
+        AtomicReference<BooleanSupplier> isServing = new AtomicReference<>(() -> false);
         if (metricsPort != null) {
-            CoordinatorMetrics.startServer(config.getAddress().host(), metricsPort);
+            CoordinatorMetrics.startServer(
+                    config.getAddress().host(),
+                    metricsPort,
+                    () -> requireNonNull(isServing.get()).getAsBoolean());
+        }
+        if (autoBootstrap) {
+            AutoBootstrap.bootstrapIfNew(config);
         }
         // ZooKeeper exits on its own threads, for which the shutdown hook would wait forever.
         ServiceUtils.setSystemExitProcedure(Runtime.getRuntime()::halt);
         Coordinator coordinator = Coordinator.start(config);
+        isServing.set(coordinator::isServing);
         Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "ltq-coordinator-shutdown"));
         LOG.info("Coordinator {} of {} listens on {}", index, ensemble, coordinator.getConnectString());
         coordinator.awaitTermination();

@@ -7,14 +7,20 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
-/** Serves a coordinator's CPU time under the same metric name as a node's. */
+/** Serves a coordinator's CPU time under the same metric name as a node's, and its readiness. */
 final class CoordinatorMetrics {
     private CoordinatorMetrics() {}
 
-    static HttpServer startServer(String host, int port) throws IOException {
+    static HttpServer startServer(String host, int port, BooleanSupplier isReady) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(host, port), 0);
         server.createContext("/metrics", CoordinatorMetrics::writeMetrics);
+        server.createContext("/readyz", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(isReady.getAsBoolean() ? 200 : 503, /* responseLength= */ -1);
+            }
+        });
         server.start();
         return server;
     }

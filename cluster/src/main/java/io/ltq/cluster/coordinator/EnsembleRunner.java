@@ -179,6 +179,12 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
     }
 
     @Override
+    public boolean isServing() {
+        QuorumPeer peer = quorumPeer;
+        return peer != null && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    }
+
+    @Override
     public void close() {
         closed = true;
         statusEndpoint.close();

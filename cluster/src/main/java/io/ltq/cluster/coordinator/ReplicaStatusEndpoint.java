@@ -3,6 +3,7 @@ package io.ltq.cluster.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.ClusterTimes;
 import java.io.BufferedOutputStream;
@@ -30,6 +31,7 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
 
     private final @Nullable String zone;
     private final ServerSocket serverSocket;
+    private volatile @Nullable Thread acceptThread;
 
     ReplicaStatusEndpoint(CoordinatorConfig config) throws IOException {
         CoordinatorAddress address = config.getAddress();
@@ -50,6 +52,7 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
         Thread thread = new Thread(() -> acceptConnections(statusSupplier), "ltq-coordinator-status");
         thread.setDaemon(true);
         thread.start();
+        acceptThread = thread;
     }
 
     private void acceptConnections(Supplier<@Nullable ReplicaStatus> statusSupplier) {
@@ -105,6 +108,11 @@ final class ReplicaStatusEndpoint implements AutoCloseable {
             serverSocket.close();
         } catch (IOException e) {
             LOG.warn("Cannot close the status port", e);
+        }
+        // The port stays bound until the blocked accept call has returned.
+        Thread thread = acceptThread;
+        if (thread != null) {
+            Uninterruptibles.joinUninterruptibly(thread, ClusterTimes.SILENCE_TIMEOUT);
         }
     }
 }

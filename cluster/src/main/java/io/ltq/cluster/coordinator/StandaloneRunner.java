@@ -48,6 +48,11 @@ final class StandaloneRunner implements ZooKeeperRunner {
     }
 
     @Override
+    public boolean isServing() {
+        return true;
+    }
+
+    @Override
     public void close() {
         stopRequest.complete(null);
     }

@@ -11,5 +11,8 @@ interface ZooKeeperRunner {
     void runServer(QuorumPeerConfig settings, IntConsumer startListener)
             throws IOException, InterruptedException, AdminServerException;
 
+    /** Returns whether the server, which has started, accepts clients. */
+    boolean isServing();
+
     void close();
 }

@@ -92,7 +92,7 @@ class CoordinatorTest {
 
     @Test
     void servesCpuTime() throws Exception {
-        HttpServer server = CoordinatorMetrics.startServer("127.0.0.1", 0);
+        HttpServer server = CoordinatorMetrics.startServer("127.0.0.1", 0, () -> true);
         try (InputStream body = URI.create(
                         "http://127.0.0.1:" + server.getAddress().getPort() + "/metrics")
                 .toURL()
