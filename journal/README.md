@@ -100,6 +100,9 @@ are less strict than they once were.
 - [What a row pins in the log](pinned-documents.md)
 - [The wait of a row for the log](row-latency.md)
 - [Expiring results on time](retention.md)
+- [The cost of log maintenance in a large cluster](log-maintenance-cost.md)
+- [Placing logs and keys by zone](zones.md)
+- [Running under an orchestrator](kubernetes.md)
 
 ## Sign-in, the API and its clients
 

@@ -83,3 +83,4 @@ reply above 1 MB, which is 45,000 ids or 250 node-hours of retention. Nothing wo
 ## The coordinators' load
 
 It grows with nodes × retention: up to once a second, each of 60 nodes reads a list of 20 KB at the default retention, and of 750 KB at three hours.
+A long list is [now read less often](log-maintenance-cost.md).

@@ -1,0 +1,74 @@
+# Placing logs and keys by zone
+
+## Problem
+
+With 20 of 60 nodes and one coordinator cut off, the cluster nearly stopped for 30 s, and 59 queries never ended because
+their logs were unreadable. Copies were placed at random, so a third of the nodes holds two or more of the three
+copies of 26% of the ledgers. Their writers wait for the add timeout of 10 s, and their recovery for the zone. The same
+share of idempotency keys loses its majority. With one copy per zone neither happens, and nothing has to detect the failure
+first: two acknowledgements commit an entry, and two replies recover a ledger.
+
+## Logs
+
+`CopyPlacement` picks each copy at random among the zones that have none yet. New ledgers, the replacement of a failed
+bookie, repairs and moves all use it. The zone comes from the member, so no stored format changed. BookKeeper's own
+zone-aware policy was not tried: it resolves zones from host names, and repairs do not go through it here.
+
+**With two zones up.** These options were compared by reasoning.
+
+| Option | Assessment |
+| --- | --- |
+| Two copies, one per zone | One more slow or failed node then stalls its writers for 10 s, and blocks recovery |
+| Three copies, with an acknowledgement from each zone | The lone copy has the same effect. A second zone's loss stops the coordinators anyway |
+| **Three copies, two of them in one zone** | As robust as a cluster without zones. The copies must be spread again later |
+
+**A zone's return.** Strict placement would make it a second outage. The first node to rejoin is its zone's only bookie,
+so all 40 other nodes would rotate their ledgers onto it: 14 times its normal writes, computed. Two rules prevent that.
+
+1. A zone is preferred only once it has a twelfth of the candidates, which bounds a bookie's load to four times the mean.
+2. Closed ledgers are spread by a thread of their own at 2 MiB/s, a quarter of a repair's rate, so they delay no repair.
+
+Not repairing at all during a zone's outage would save both copies. It was rejected because the logs would stay at two
+copies for an unbounded time, and a node would have to remember the zones of departed members.
+
+A writer avoids its own bookie, unless that is the only one in its zone.
+
+## Keys
+
+A key's registrars are the best-scoring nodes of its three best-scoring zones. With fewer zones, the best of the remaining
+nodes fill up. The import protocol needs the property that a node gains keys only when another leaves, and
+`RendezvousTest` checks it on random layouts. A node that changes its zone counts as another registrar for placement, but
+as the same for the question whether a former registrar is absent. Otherwise a restart of all nodes with zones
+would have refused every key for 30 s.
+
+### Imports
+
+After any departure, every node imported from every other, and each request had the member list twice. For 600 members
+that is 359,000 calls and 34 GB, computed. Each node also compared N sets of N ids ten times a second while idle.
+
+- A request now has a fingerprint of the members, and the ids that have left since the last import.
+- Keys are assigned by 4,096 slots. A departure frees about 3 × 4,096 ÷ N of them, and only the nodes that gain one import.
+  That bounds a departure at about 12,000 calls in a cluster of any size, or 20 per node at 600.
+- Those nodes still ask every member. Asking only the slot's former registrars would be cheaper, but a binding can lie on
+  a node that a joining one has displaced and not yet imported from.
+- A source that had reported missed imports is asked again regardless. Its stale report would otherwise make it count as absent.
+
+These counts come from `Coverage` on every member of three equal zones, without a network. Before, each survivor asked every other.
+
+| Members | Departed | Calls before | After | Request bytes after |
+| --- | --- | --- | --- | --- |
+| 60 | 1 | 3,422 | 1,102 | 0.1 MB |
+| 240 | 1 | 56,882 | 8,806 | 1.0 MB |
+| 600 | 1 | 358,202 | 6,578 | 0.8 MB |
+| 600 | 200 | 159,600 | 159,600 | 573 MB |
+
+The loss of a third of the nodes gives almost every survivor a slot, so that case still makes N² small calls. No key
+waits for them, because its two other registrars are a majority.
+
+The member lists that a node stores for its restart record how keys were assigned, so a list of 0.3.0 keeps its meaning.
+
+## Checked
+
+`ZoneFailureTest` runs six nodes and three coordinators under 2 queries a second. It kills one zone, and cuts one off, and
+restores it only after the interrupted queries have ended. With all processes on three cores, all 109 and 79 accepted queries
+ended complete and verified. The longest took 10 s in one run and 26 s in the other.
