@@ -4,6 +4,7 @@ import io.ltq.api.Json;
 import io.ltq.bench.machine.ProcessSample;
 import io.ltq.bench.machine.TimeReport;
 import io.ltq.bench.record.RunRecord;
+import io.ltq.bench.score.PairedReport;
 import io.ltq.bench.score.QueryTable;
 import io.ltq.bench.score.RunScore;
 import io.ltq.bench.score.RunScorer;
@@ -30,6 +31,13 @@ final class ScoreOptions {
             converter = UnixTimeConverter.class,
             description = "Scores the queries that were running at this time separately.")
     private @Nullable Long faultEpochMillis;
+
+    @Option(
+            names = "--control",
+            paramLabel = "DIR",
+            description =
+                    "With --fault-at: the record of the same load without the fault. Reports what the fault added.")
+    private @Nullable Path controlDirectory;
 
     @Option(
             names = "--floors",
@@ -66,6 +74,13 @@ final class ScoreOptions {
             VisitReport visits = VisitReport.of(visitSteps, run.getMeasuredRange());
             report += "\n\n" + visits.formatReport();
             hasPassed &= visits.isWithinBounds();
+        }
+        if (controlDirectory != null) {
+            if (faultEpochMillis == null) {
+                throw new IllegalArgumentException("--control requires --fault-at");
+            }
+            RunScorer control = RunScorer.readRun(RunRecord.openDirectory(controlDirectory), floorSampleSize);
+            report += "\n\n" + PairedReport.formatReport(scorer, control, faultEpochMillis);
         }
         Files.writeString(directory.resolve("report.txt"), report + System.lineSeparator());
         Files.writeString(directory.resolve("timeline.csv"), scorer.formatTimeline());

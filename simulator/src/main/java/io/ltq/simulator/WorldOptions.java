@@ -43,6 +43,13 @@ public final class WorldOptions {
     private int followLimit;
 
     @Option(
+            names = "--failure-origin",
+            paramLabel = "UNIX_TIME",
+            description =
+                    "The second from which the schedule of failing pods counts, to repeat it in another run (default: 0).")
+    private long failureOriginSeconds;
+
+    @Option(
             names = "--hosts",
             paramLabel = "HOST",
             split = ",",
@@ -73,7 +80,7 @@ public final class WorldOptions {
     public World createWorld() {
         if (descriptorLocation == null) {
             return new World(
-                    new WorldSettings(seed, podCount, variants, followLimit),
+                    new WorldSettings(seed, podCount, variants, followLimit, 1_000 * failureOriginSeconds),
                     OriginLayout.ofPortRange(usesTls, hosts, basePort, originCount));
         }
         try {

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryScore(
         TimeRange range,
+        int viewer,
         Disposition disposition,
         boolean isBatch,
         boolean isResumed,
@@ -65,6 +66,7 @@ public record QueryScore(
                 .orElse(0);
         return new QueryScore(
                 record.toTimeRange().extendBy(0, record.events().isEmpty() ? refusalMillis : 0),
+                record.submission().viewer(),
                 classifyQuery(record),
                 record.submission().request().isBatch(),
                 record.wasResumed(),

@@ -89,7 +89,7 @@ public record RunScore(
     public record Pause(String process, long startMillis, long durationMillis) {}
 
     /** The queries that were running at a fault, which {@code latencies} then leaves out. */
-    public record Fault(long epochMillis, long runningCount, long resumedCount, Distribution addedMillis) {}
+    public record Fault(long epochMillis, long runningCount, long resumedCount) {}
 
     /** A condition of the score. A value that could not be measured is NaN and does not meet it. */
     public record Bound(String name, double value, boolean isMinimum, double limit) {

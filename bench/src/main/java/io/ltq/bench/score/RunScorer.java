@@ -50,7 +50,10 @@ public final class RunScorer {
                 * (double) run.getMeasuredRange().toMillis()
                 / 1_000;
         return new RunScorer(run, run.mapQueries(record -> {
-            double draw = new SplittableRandom(record.submission().scheduledEpochMillis()).nextDouble(expectedCount);
+            // Paired runs draw the same queries.
+            long arrivalMillis = record.submission().scheduledEpochMillis()
+                    - run.getMeasuredRange().startEpochMillis();
+            double draw = new SplittableRandom(arrivalMillis).nextDouble(expectedCount);
             return QueryScore.scoreQuery(world, record, draw < floorSampleSize);
         }));
     }
@@ -74,6 +77,10 @@ public final class RunScorer {
                 summarizePods(documentCount, load.documentsPerQuery()),
                 listPauses(),
                 faultEpochMillis == null ? null : summarizeFault(faultEpochMillis));
+    }
+
+    RunRecord getRun() {
+        return run;
     }
 
     /** Returns the interactive queries that arrived in the measured range. */
@@ -187,25 +194,17 @@ public final class RunScorer {
                 .toList();
     }
 
-    /** Without the fault, a query is expected to end at its floor times the median ratio of those that ended before. */
     private RunScore.Fault summarizeFault(long faultEpochMillis) {
         if (!range.contains(faultEpochMillis)) {
             throw new IllegalArgumentException(
                     "faultEpochMillis " + faultEpochMillis + " is outside the measured " + range);
         }
-        List<QueryScore> earlier = measuredQueries.stream()
-                .filter(query -> query.range().endEpochMillis() <= faultEpochMillis)
-                .toList();
         List<QueryScore> running = allQueries.stream()
                 .filter(query -> query.range().contains(faultEpochMillis))
                 .toList();
-        Distribution earlierRatios = summarizeLatency(earlier, Milestone.END).ratio();
-        double expectedRatio = earlierRatios.count() == 0 ? 1 : earlierRatios.p50();
         return new RunScore.Fault(
                 faultEpochMillis,
                 running.size(),
-                running.stream().filter(QueryScore::isResumed).count(),
-                Distribution.of(selectTimings(running, Milestone.END)
-                        .mapToDouble(timing -> timing.observedMillis() - timing.floorMillis() * expectedRatio)));
+                running.stream().filter(QueryScore::isResumed).count());
     }
 }

@@ -104,13 +104,7 @@ public final class ScoreReport {
                         pause.durationMillis(), (double) pause.startMillis() / 1_000, pause.process()));
         RunScore.Fault fault = score.fault();
         if (fault != null) {
-            text.format(
-                    "Fault      %,d queries running, %,d resumed; added time p50 %.0f ms, p99 %.0f ms, max %.0f ms%n",
-                    fault.runningCount(),
-                    fault.resumedCount(),
-                    fault.addedMillis().p50(),
-                    fault.addedMillis().p99(),
-                    fault.addedMillis().max());
+            text.format("Fault      %,d queries running, %,d resumed%n", fault.runningCount(), fault.resumedCount());
         }
     }
 

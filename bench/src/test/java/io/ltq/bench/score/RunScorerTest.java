@@ -138,11 +138,6 @@ class RunScorerTest {
 
         assertThat(score.getRatio(Milestone.END).count()).isZero();
         assertThat(score.fault().runningCount()).isEqualTo(1);
-        assertThat(score.fault().addedMillis().p99())
-                .isEqualTo(END_MILLIS
-                        - FloorModel.computeFloor(WORLD, ANSWERED.submission())
-                                .millis()
-                                .get(Milestone.END));
     }
 
     @Test

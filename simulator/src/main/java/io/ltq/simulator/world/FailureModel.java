@@ -14,6 +14,7 @@ final class FailureModel {
     private static final double UNREACHABLE_SHARE = 0.01;
 
     private final OriginLayout layout;
+    private final long originEpochMillis;
     private final boolean isHealthy;
     private final boolean hasBrokenBodies;
     private final boolean hasHangingProvider;
@@ -22,6 +23,7 @@ final class FailureModel {
 
     FailureModel(WorldSettings settings, OriginLayout layout) {
         this.layout = layout;
+        originEpochMillis = settings.failureOriginEpochMillis();
         isHealthy = settings.hasVariant(Variant.HEALTHY);
         hasBrokenBodies = settings.hasVariant(Variant.BROKEN_BODIES);
         hasHangingProvider = settings.hasVariant(Variant.HANGING_PROVIDER);
@@ -36,7 +38,8 @@ final class FailureModel {
         if (isHealthy || pod == SocialGraph.CELEBRITY_POD || pod == SocialGraph.HUB_POD) {
             return PodHealth.WORKING;
         }
-        long period = (epochMillis + phaseHash.getInt(pod, PERIOD_MILLIS)) / PERIOD_MILLIS;
+        long period =
+                Math.floorDiv(epochMillis - originEpochMillis + phaseHash.getInt(pod, PERIOD_MILLIS), PERIOD_MILLIS);
         double fraction = healthHash.getFraction(pod, period);
         boolean failsInBody = hasBrokenBodies && (pod + period) % 2 == 0;
         if (fraction < STALLED_SHARE) {

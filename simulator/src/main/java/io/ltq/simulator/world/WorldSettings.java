@@ -10,8 +10,10 @@ import java.util.Set;
  * @param podCount the number of pods; 5,000 for each query per second gives the reference load per pod
  * @param followLimit the maximum number of ordinary follows per user, for tests that need small homepages; 0 for the
  *     reference sizes
+ * @param failureOriginEpochMillis the time from which the schedule of failing pods counts, so that a later run can repeat it
  */
-public record WorldSettings(long seed, int podCount, Set<Variant> variants, int followLimit) {
+public record WorldSettings(
+        long seed, int podCount, Set<Variant> variants, int followLimit, long failureOriginEpochMillis) {
     public static final long DEFAULT_SEED = 1;
     public static final int DEFAULT_POD_COUNT = 2_000_000;
 
@@ -32,21 +34,29 @@ public record WorldSettings(long seed, int podCount, Set<Variant> variants, int 
         variants = variants.isEmpty() ? Set.of() : Collections.unmodifiableSet(EnumSet.copyOf(variants));
     }
 
+    public WorldSettings(long seed, int podCount, Set<Variant> variants, int followLimit) {
+        this(seed, podCount, variants, followLimit, 0);
+    }
+
     /** Returns the settings of the reference world with {@code variants}. */
     public static WorldSettings of(Variant... variants) {
         return new WorldSettings(DEFAULT_SEED, DEFAULT_POD_COUNT, Set.of(variants), 0);
     }
 
     public WorldSettings withSeed(long newSeed) {
-        return new WorldSettings(newSeed, podCount, variants, followLimit);
+        return new WorldSettings(newSeed, podCount, variants, followLimit, failureOriginEpochMillis);
     }
 
     public WorldSettings withPodCount(int newPodCount) {
-        return new WorldSettings(seed, newPodCount, variants, followLimit);
+        return new WorldSettings(seed, newPodCount, variants, followLimit, failureOriginEpochMillis);
     }
 
     public WorldSettings withFollowLimit(int newFollowLimit) {
-        return new WorldSettings(seed, podCount, variants, newFollowLimit);
+        return new WorldSettings(seed, podCount, variants, newFollowLimit, failureOriginEpochMillis);
+    }
+
+    public WorldSettings withFailureOrigin(long epochMillis) {
+        return new WorldSettings(seed, podCount, variants, followLimit, epochMillis);
     }
 
     public boolean hasVariant(Variant variant) {
