@@ -44,7 +44,7 @@ public final class PairedReport {
 
     private PairedReport() {}
 
-    /** @throws IllegalArgumentException if the runs differ in their load or world */
+    /** Throws {@link IllegalArgumentException} if the runs differ in their load or world. */
     public static String formatReport(RunScorer faulted, RunScorer control, long faultEpochMillis) {
         requireSameLoad(faulted.getRun(), control.getRun());
         List<Pair> pairs = pairQueries(faulted, control);
