@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
 import io.ltq.api.ManifestEntry;
+import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryPriority;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
@@ -225,6 +226,26 @@ class RefreshTest {
     void sendsEveryRequestOfBatchQueryWithItsPriority() {
         simulation.runQuery(Simulation.createRequest(VALUES).setPriority(QueryPriority.BATCH));
         assertThat(web.listRequestedPaths(FetchPriority.BATCH)).containsExactlyInAnyOrder("me", "a", "b");
+    }
+
+    @Test
+    void extendsDeadlineOfBatchQueryByItsWaitsForPermits() {
+        web.setPermitWaitMillis(8_000);
+        QueryHandle query = simulation.runQuery(
+                createRequest().setPriority(QueryPriority.BATCH).setTimeoutMs(1_000));
+        assertThat(Simulation.getEnd(query).status()).isEqualTo(Completeness.COMPLETE);
+        assertThat(query.getDelay().msByCause().get(QueryDelay.Cause.YIELD)).isBetween(16_000L, 16_500L);
+    }
+
+    @Test
+    void endsBatchQueryThatDoesNotWaitAtItsDeadline() {
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :item <" + path + "x> ."));
+        web.setDelayMillis(path -> 100);
+        QueryHandle query = simulation.runQuery(Simulation.createRequest("select * { <a> :item+ ?item }")
+                .setPriority(QueryPriority.BATCH)
+                .setTimeoutMs(1_000));
+        assertThat(Simulation.getEnd(query).reasons()).containsKey(Reason.DEADLINE);
+        assertThat(simulation.getScheduler().getElapsedMillis()).isLessThan(1_600);
     }
 
     private static QueryRequest.Builder createRequest() {

@@ -48,6 +48,7 @@ public final class SimulatedWeb implements DocumentFetcher {
     private final Map<String, FetchPriority> prioritiesByUrl = new HashMap<>();
     private Function<String, FetchResult> generator = path -> new FetchResult.Absent(404);
     private Function<String, Integer> delayMillis = path -> 10;
+    private int permitWaitMillis;
     private long faultDelayNanos;
     private long deadlineExtensionNanos;
     private IntToLongFunction throttle = knownUrlCount -> 0;
@@ -96,6 +97,11 @@ public final class SimulatedWeb implements DocumentFetcher {
     /** Sets the implementation of {@link FetchSession#reserveSlice}. */
     public void setThrottle(IntToLongFunction throttle) {
         this.throttle = throttle;
+    }
+
+    /** Makes every request wait before it is sent. */
+    public void setPermitWaitMillis(int permitWaitMillis) {
+        this.permitWaitMillis = permitWaitMillis;
     }
 
     public void setFaultDelay(Duration faultDelay) {
@@ -156,7 +162,7 @@ public final class SimulatedWeb implements DocumentFetcher {
                 fetched.contentType(),
                 fetched.sha256(),
                 fetched.access(),
-                scheduler.getEpochMillis(),
+                scheduler.getEpochMillis() + permitWaitMillis,
                 0,
                 0);
         if (fetched.isAnonymousCopy()) {
@@ -212,7 +218,9 @@ public final class SimulatedWeb implements DocumentFetcher {
                 String path = url.replace(ORIGIN, "");
                 FetchResult result = serveRequest(context, url, path);
                 scheduler.schedule(
-                        () -> listener.onResult(requestId, result), delayMillis.apply(path), TimeUnit.MILLISECONDS);
+                        () -> listener.onResult(requestId, result),
+                        permitWaitMillis + delayMillis.apply(path),
+                        TimeUnit.MILLISECONDS);
             });
             queuedUrls.clear();
         }

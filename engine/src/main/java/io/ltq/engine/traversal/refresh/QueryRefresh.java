@@ -73,7 +73,7 @@ public final class QueryRefresh implements DocumentFetcher {
 
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener) {
-        session = new RefreshSession(this, fetcher, context, listener);
+        session = new RefreshSession(this, fetcher, context, listener, time);
         return session;
     }
 

@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.refresh;
 
 import io.ltq.api.PodCredential;
+import io.ltq.api.QueryDelay;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.DelayAccount;
@@ -12,6 +13,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.Representation;
+import io.ltq.engine.spi.TimeSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,9 +37,18 @@ final class RefreshSession implements FetchSession {
     private final List<FetchSession> sessions;
     private final Map<Integer, String> urlsByRequestId = new ConcurrentHashMap<>();
     private final Map<Integer, String> urlsByPrefetchId = new ConcurrentHashMap<>();
+    /** Null unless the query is a batch query. */
+    private final @Nullable YieldMeter yieldMeter;
+
     private int nextPrefetchId = FIRST_PREFETCH_ID;
 
-    RefreshSession(QueryRefresh refresh, DocumentFetcher fetcher, FetchContext context, FetchListener listener) {
+    RefreshSession(
+            QueryRefresh refresh,
+            DocumentFetcher fetcher,
+            FetchContext context,
+            FetchListener listener,
+            TimeSource time) {
+        yieldMeter = refresh.getPlan().request().isBatch() ? new YieldMeter(context, time) : null;
         this.refresh = refresh;
         this.context = context;
         this.listener = listener;
@@ -50,10 +61,9 @@ final class RefreshSession implements FetchSession {
 
     @Override
     public void requestDocument(int requestId, String requestedUrl, FetchPriority priority) {
-        FetchPriority sentPriority = refresh.getPlan().request().isBatch() ? FetchPriority.BATCH : priority;
         Representation representation = Representation.ofUrl(requestedUrl);
         if (representation == Representation.JSON_LD_CONTEXT) {
-            session.requestDocument(requestId, requestedUrl, sentPriority);
+            sendRequest(session, requestId, requestedUrl, priority);
             return;
         }
         String url = Objects.requireNonNullElse(DocumentScope.findDocumentUrl(requestedUrl), requestedUrl);
@@ -64,7 +74,7 @@ final class RefreshSession implements FetchSession {
         }
         // The pod's owner joins this request with a prefetch of the same URL that is still open.
         urlsByRequestId.put(requestId, url);
-        (refresh.isChanged(url) ? uncachedSession : session).requestDocument(requestId, requestedUrl, sentPriority);
+        sendRequest(refresh.isChanged(url) ? uncachedSession : session, requestId, requestedUrl, priority);
     }
 
     /** An owner that follows a hint knows nothing of reused, prefetched or changed documents. */
@@ -93,6 +103,9 @@ final class RefreshSession implements FetchSession {
     @Override
     public void recordDelays(DelayAccount account) {
         sessions.forEach(each -> each.recordDelays(account));
+        if (yieldMeter != null) {
+            account.recordTotal(yieldMeter, QueryDelay.Cause.YIELD, yieldMeter.getYieldedNanos());
+        }
     }
 
     @Override
@@ -130,11 +143,21 @@ final class RefreshSession implements FetchSession {
         return context.predicates();
     }
 
+    private void sendRequest(FetchSession target, int requestId, String url, FetchPriority priority) {
+        if (yieldMeter != null) {
+            yieldMeter.openRequest(requestId);
+        }
+        target.requestDocument(requestId, url, yieldMeter == null ? priority : FetchPriority.BATCH);
+    }
+
     private void receiveResult(int requestId, FetchResult result) {
         String prefetchedUrl = urlsByPrefetchId.remove(requestId);
         if (prefetchedUrl != null) {
             refresh.getPrefetches().addResult(prefetchedUrl, result);
             return;
+        }
+        if (yieldMeter != null) {
+            yieldMeter.closeRequest(requestId, result);
         }
         String url = urlsByRequestId.remove(requestId);
         if (url != null) {
