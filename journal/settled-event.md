@@ -1,0 +1,31 @@
+# When a query has settled
+
+## Problem
+
+A top-20 list stopped changing after 1.7 s, but `end` came at 3.7 s, after the timeouts of dead pods. An app needs a hint in between,
+and every query pays for it, so it must cost almost nothing per document.
+
+The definition is simple: every pending request has been open for 0.6 s. But only a pod's owner knows when a request was
+sent. The executor knows when it asked, and a request can wait for seconds for a permit of a healthy pod.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Count from the executor's request | Wrong for 20 posts in one pod: ten are sent at once, and the hint comes before the other ten |
+| Hold the hint while responses that had waited keep arriving | Designed, and dropped on reading the limiter. It assumed a request every 0.1 s, but permits come in bursts of ten a second, so nothing arrives in the decisive 0.6 s |
+| Owners report waits | Exact, but a message per waiting request on the path that sets the capacity |
+| Replay the pod limit over the query's own requests | Chosen |
+
+A request is taken to be sent one second after the tenth request before it to the same pod, whose time the manifest has. If that
+one is still open, the later one waits behind it and does not count. Waits behind other queries are not seen. They
+make a straggler, which suits the user: that document will be late either way.
+
+## Cost
+
+One `int` per document, dropped at the hint. An idle slice checks a single witness, the request that was last found to be recent,
+and searches the array only when that one is answered or old. The replay runs only when no witness is left. It computes a
+pod key only for documents whose URL starts like that of a pending one.
+
+Speculative requests under `demand` count as pending. The scheduler knows them only at its reviews, and a stale answer would
+send the hint before the leaders' requests.
