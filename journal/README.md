@@ -18,6 +18,8 @@ are less strict than they once were.
 - [Scheduling links under top-k](demand-top-k.md)
 - [Link priority](link-priority.md)
 - [Parameters, required documents and incomplete patterns](parameters.md)
+- [Starting a query from an earlier one](refresh.md)
+- [When a query has settled](settled-event.md)
 
 ## Evaluation
 
