@@ -30,6 +30,13 @@ final class ByteReader {
         }
     }
 
+    /** Reads the next byte only if it equals {@code value}, and returns whether it did. */
+    boolean trySkipByte(int value) {
+        boolean isEqual = buffer[position] == value;
+        position += isEqual ? 1 : 0;
+        return isEqual;
+    }
+
     int readUnsignedInt() {
         return Math.toIntExact(readUnsigned());
     }

@@ -12,11 +12,13 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 
-/** Decodes the output of {@link ManifestWriter} one entry at a time, keeping only the URLs of suppliers. */
+/** Decodes the output of {@link ManifestWriter} one entry at a time, keeping only the URLs of suppliers and of the {@link BaseUrlWindow}. */
 public final class ManifestReader implements Iterator<ManifestEntry> {
     private final ByteReader input;
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
     private final Int2ObjectMap<byte[]> supplierUrlsByIndex = new Int2ObjectOpenHashMap<>();
+    private final byte[][] baseUrls = new byte[BaseUrlWindow.SIZE][];
+    private int baseUrlCount;
     private byte[] url = ByteArrays.EMPTY_ARRAY;
     private int supplierIndex = ManifestWriter.NO_SUPPLIER;
     private int nextIndex;
@@ -38,7 +40,15 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
         long header = input.readSigned();
         supplierIndex += (int) (header >> ManifestWriter.FLAG_BITS);
         byte[] supplierUrl = supplierUrlsByIndex.get(supplierIndex);
-        url = input.readFrontCoded((header & ManifestWriter.BASED_ON_SUPPLIER) != 0 ? supplierUrl : url);
+        boolean isBasedOnSupplier = (header & ManifestWriter.BASED_ON_SUPPLIER) != 0;
+        if (isBasedOnSupplier && input.trySkipByte(ManifestWriter.BASED_ON_WINDOW)) {
+            url = input.readFrontCoded(baseUrls[(baseUrlCount - input.readUnsignedInt()) % BaseUrlWindow.SIZE]);
+        } else {
+            url = input.readFrontCoded(isBasedOnSupplier ? supplierUrl : url);
+            if (url.length <= BaseUrlWindow.MAX_URL_BYTES) {
+                baseUrls[baseUrlCount++ % BaseUrlWindow.SIZE] = url;
+            }
+        }
         if ((header & ManifestWriter.IS_SUPPLIER) != 0) {
             supplierUrlsByIndex.put(nextIndex, url);
         }

@@ -14,14 +14,20 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
  * Encodes a manifest in discovery order, a bounded number of entries at a time. The same bytes are logged and retained.
  *
  * <p>An entry is a signed header, a front-coded URL and an outcome. The header holds two flags and, above them, the
- * supplier's index minus the previous entry's supplier's index. Links of one document are mostly adjacent and near
- * their supplier or each other, so an entry has about ten bytes beside its hash.
+ * supplier's index minus the previous entry's supplier's index. A URL is mostly near its supplier's, the previous one
+ * or a recent one in the same directory, so an entry has about 17 bytes beside its hash.
  */
 public final class ManifestWriter {
     /** Flag: the URL is front-coded against the supplier's URL rather than the previous entry's. */
     static final int BASED_ON_SUPPLIER = 1;
     /** Flag: later entries name this one as their supplier, so a reader must keep its URL. */
     static final int IS_SUPPLIER = 2;
+
+    /**
+     * Follows {@link #BASED_ON_SUPPLIER} instead of a shared length, which is never 0 there. A distance in the
+     * {@link BaseUrlWindow} and the URL, front-coded against the one at that distance, follow.
+     */
+    static final int BASED_ON_WINDOW = 0;
 
     static final int FLAG_BITS = 2;
     static final int NO_SUPPLIER = -1;
@@ -32,6 +38,7 @@ public final class ManifestWriter {
     private final DocumentTable documents;
     private final TermDictionary dictionary;
     private final Int2LongMap reusedEntries;
+    private final BaseUrlWindow baseUrls;
     private final ByteWriter output = new ByteWriter();
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
     private int nextIndex;
@@ -42,6 +49,7 @@ public final class ManifestWriter {
         this.reusedEntries = reusedEntries;
         this.documents = documents;
         this.dictionary = dictionary;
+        baseUrls = new BaseUrlWindow(dictionary);
     }
 
     /** Encodes at most {@code maxCount} more documents, which must have outcomes, and returns whether any remain. */
@@ -75,13 +83,9 @@ public final class ManifestWriter {
         Document supplier = document.getSupplier();
         int supplierIndex = supplier == null ? NO_SUPPLIER : supplier.getIndex();
         int urlTerm = document.getUrlTerm();
-        int sharedWithPrevious = ByteWriter.measureSharedPrefix(dictionary, previousUrlTerm, urlTerm);
-        int sharedWithSupplier =
-                ByteWriter.measureSharedPrefix(dictionary, supplier == null ? NONE : supplier.getUrlTerm(), urlTerm);
-        int flags = (sharedWithSupplier > sharedWithPrevious ? BASED_ON_SUPPLIER : 0)
+        long header = ((long) (supplierIndex - previousSupplierIndex) << FLAG_BITS)
                 | (document.isSupplier() ? IS_SUPPLIER : 0);
-        output.writeSigned(((long) (supplierIndex - previousSupplierIndex) << FLAG_BITS) | flags);
-        output.writeFrontCoded(dictionary, urlTerm, Math.max(sharedWithPrevious, sharedWithSupplier));
+        writeHeaderAndUrl(header, urlTerm, supplier == null ? NONE : supplier.getUrlTerm());
         if (documents.isSpeculative(document.getIndex())) {
             output.writeUnsigned(OutcomeCodec.SPECULATIVE);
         }
@@ -92,5 +96,23 @@ public final class ManifestWriter {
         outcomeCodec.writeOutcome(requireNonNull(document.getOutcome()), output);
         previousUrlTerm = urlTerm;
         previousSupplierIndex = supplierIndex;
+    }
+
+    private void writeHeaderAndUrl(long header, int urlTerm, int supplierUrlTerm) {
+        int distance = baseUrls.findOrAddBase(urlTerm);
+        if (distance > 0) {
+            output.writeSigned(header | BASED_ON_SUPPLIER);
+            output.writeUnsigned(BASED_ON_WINDOW);
+            output.writeUnsigned(distance);
+            output.writeFrontCoded(
+                    dictionary,
+                    urlTerm,
+                    ByteWriter.measureSharedPrefix(dictionary, baseUrls.getUrlTerm(distance), urlTerm));
+            return;
+        }
+        int sharedWithPrevious = ByteWriter.measureSharedPrefix(dictionary, previousUrlTerm, urlTerm);
+        int sharedWithSupplier = ByteWriter.measureSharedPrefix(dictionary, supplierUrlTerm, urlTerm);
+        output.writeSigned(header | (sharedWithSupplier > sharedWithPrevious ? BASED_ON_SUPPLIER : 0));
+        output.writeFrontCoded(dictionary, urlTerm, Math.max(sharedWithPrevious, sharedWithSupplier));
     }
 }

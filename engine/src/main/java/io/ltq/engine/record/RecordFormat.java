@@ -2,7 +2,7 @@ package io.ltq.engine.record;
 
 /** The version and the item tags of the log format. A change to any layout requires a new version, and so does a change to the triples that a rule needs, or to the values or the order of rows. */
 final class RecordFormat {
-    /** Versions 2 and 4 only add tags and JSON fields, and version 3 only changes rules, so one reader decodes all. */
+    /** Versions 2 and 4 only add tags, URL codings and JSON fields, and version 3 only changes rules, so one reader decodes all. */
     static final int VERSION = 4;
 
     /** The first version whose rows and pins follow this release's rules. */
