@@ -1,6 +1,7 @@
 package io.ltq.server.admission;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongSupplier;
 
 /** Measures how long tasks wait for an executor, with at most one task of its own queued there. Thread-safe. */
@@ -18,7 +19,7 @@ final class ExecutorProbe {
     }
 
     synchronized void submitProbe() {
-        if (!isPending) {
+        if (!isPending && !hasIdleThread()) {
             isPending = true;
             submittedAtNanos = nanoClock.getAsLong();
             executor.execute(this::finishProbe);
@@ -31,6 +32,11 @@ final class ExecutorProbe {
         totalWaitNanos = 0;
         finishedCount = 0;
         return (double) Math.max(meanNanos, isPending ? nanoClock.getAsLong() - submittedAtNanos : 0) / 1e9;
+    }
+
+    /** A task waits for no other in such a pool, so a probe would only wake a thread. */
+    private boolean hasIdleThread() {
+        return executor instanceof ThreadPoolExecutor pool && pool.getActiveCount() < pool.getCorePoolSize();
     }
 
     private synchronized void finishProbe() {

@@ -5,15 +5,14 @@ import io.ltq.cluster.log.metadata.LedgerCatalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongPredicate;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a restarted bookie from answering for what its disk may have lost. {@link DiskIdentity} cannot recognize a copy
@@ -32,7 +31,7 @@ public final class RestartGuard {
     }
 
     private final LedgerCatalog catalog;
-    private final Queue<Comparison> comparisons = new ConcurrentLinkedQueue<>();
+    private final BlockingQueue<Comparison> comparisons = new LinkedBlockingQueue<>();
     private final Map<Long, Long> lastEntryIds = new ConcurrentHashMap<>();
     private volatile Set<Long> fencedLedgerIds = Set.of();
     private volatile Map<Long, UnclosedLedger> unclosedLedgers = Map.of();
@@ -125,8 +124,13 @@ public final class RestartGuard {
         }
     }
 
-    public @Nullable Comparison pollComparison() {
-        return comparisons.poll();
+    public boolean hasPendingComparison() {
+        return !comparisons.isEmpty();
+    }
+
+    /** Blocks until a comparison is requested. */
+    public Comparison takeComparison() throws InterruptedException {
+        return comparisons.take();
     }
 
     /**

@@ -33,10 +33,14 @@ public final class BookieCatchUp {
         this.currentDisks = currentDisks;
     }
 
-    /** Serves the pending requests. After a failure, the next attempt to recover the ledger repeats the request. */
+    /** Waits for a request, and serves all pending ones. After a failure, the next attempt to recover the ledger repeats the request. */
     public void runComparisons() {
-        for (RestartGuard.Comparison next = guard.pollComparison(); next != null; next = guard.pollComparison()) {
-            runComparison(next);
+        try {
+            do {
+                runComparison(guard.takeComparison());
+            } while (guard.hasPendingComparison());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
         }
     }
 
