@@ -257,6 +257,9 @@ final class ApiServer implements AutoCloseable {
                 .setHost(config.bindAddress())
                 .setPort(port)
                 .setHttp2ClearTextEnabled(false)
+                // The API has no WebSockets, and their compression adds a handler to every write.
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setHandle100ContinueAutomatically(true)

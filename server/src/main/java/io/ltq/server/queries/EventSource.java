@@ -9,9 +9,9 @@ import io.ltq.server.http.ContentNegotiation;
 import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.ResponsePump;
 import io.vertx.core.Future;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the events of one query as JSON lines or server-sent events. Confined to the call's event loop. */
@@ -24,7 +24,9 @@ final class EventSource implements ResponsePump.Source {
     private final EventCursor cursor;
     private final boolean serverSentEvents;
 
+    private final HeartbeatSchedule heartbeats = new HeartbeatSchedule(System.nanoTime());
     private @Nullable Runnable previewRelease;
+    private long heartbeatTimerId;
 
     private EventSource(ApiCall call, EventCursor cursor, boolean serverSentEvents) {
         json = call.createJsonAppender();
@@ -60,19 +62,26 @@ final class EventSource implements ResponsePump.Source {
         ResponsePump pump = new ResponsePump(call, source);
         Runnable listener = pump::requestWrite;
         query.addListener(listener);
-        Vertx vertx = call.getContext().owner();
-        long timerId = vertx.setPeriodic(EventCursor.PROGRESS_INTERVAL_MILLIS, unused -> {
-            cursor.requestProgress();
-            pump.requestWrite();
-        });
+        source.startHeartbeatTimer(pump);
         call.addCloseListener(() -> {
-            vertx.cancelTimer(timerId);
+            call.getContext().owner().cancelTimer(source.heartbeatTimerId);
             query.removeListener(listener);
             source.releasePreview();
         });
         // Without this header nginx buffers the response.
         call.getResponse().putHeader("X-Accel-Buffering", "no");
         return pump.sendBody(serverSentEvents ? SERVER_SENT_EVENTS : JSON_LINES);
+    }
+
+    private void startHeartbeatTimer(ResponsePump pump) {
+        long delayMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, heartbeats.getDelayNanos(System.nanoTime()))) + 1;
+        heartbeatTimerId = call.getContext().owner().setTimer(delayMillis, unused -> {
+            if (heartbeats.tryStartHeartbeat(System.nanoTime(), false)) {
+                cursor.requestProgress();
+                pump.requestWrite();
+            }
+            startHeartbeatTimer(pump);
+        });
     }
 
     @Override
@@ -82,6 +91,10 @@ final class EventSource implements ResponsePump.Source {
         }
         releasePreview();
         QueryEvent event = cursor.pollEvent();
+        if (event == null && chunk.length() > 0 && heartbeats.tryStartHeartbeat(System.nanoTime(), true)) {
+            cursor.requestProgress();
+            event = cursor.pollEvent();
+        }
         if (event == null) {
             return cursor.isExhausted() ? ResponsePump.Availability.ENDED : ResponsePump.Availability.NONE_AVAILABLE;
         }
