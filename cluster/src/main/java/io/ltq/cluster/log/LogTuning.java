@@ -11,7 +11,7 @@ import java.util.function.Function;
 /**
  * The parameters of the log that operators do not set, and that tests and benchmarks replace.
  *
- * @param commitInterval the least mean time between group commits under load; see journal/query-log-group-commit.md
+ * @param commitInterval the least mean time between group commits, which sustained load nearly doubles; see journal/log-and-api-cost.md
  * @param absenceTimeout how long a node may be unregistered before its ledgers are closed and its copies replaced
  * @param moveDelay how long a log stays in a ledger that lacks a copy; see {@link LogMover} for its multiples
  * @param maxClockStep how much of the time between two readings of the cluster clock counts toward retention

@@ -62,6 +62,11 @@ final class MovableLog implements QueryLog {
     }
 
     @Override
+    public void expediteAppends() {
+        getPlacement().slot().expediteAppends();
+    }
+
+    @Override
     public void addFailureListener(Runnable listener) {
         failure.thenRun(listener);
     }

@@ -242,6 +242,9 @@ final class QueryPipeline {
             runEvaluator();
             previews.updatePreview(!hasEvaluatorWork);
         }
+        if (previews.hasPublishedRows()) {
+            context.committer().recordPreview();
+        }
         if (phase == Phase.DRAINING && !hasWork()) {
             phase = Phase.CLOSING;
             evaluator.closeInput();

@@ -31,8 +31,8 @@ import java.util.function.Consumer;
 final class ResultCommitter implements RowSink {
     private static final int PIN_TERMS_PER_CALL = 16_384;
 
-    /** With only one, rows would wait for the previous group commit and then for their own. See journal/row-latency.md. */
-    private static final int MAX_OUTSTANDING_APPENDS = 4;
+    /** Covers the ticks in one group commit interval, so that rows do not wait for two commits. See journal/row-latency.md. */
+    private static final int MAX_OUTSTANDING_APPENDS = 16;
 
     private static final int UNKNOWN_COUNT = Integer.MAX_VALUE;
 
@@ -58,6 +58,9 @@ final class ResultCommitter implements RowSink {
     private int requiredAppendCount = UNKNOWN_COUNT;
 
     private boolean hasFailed;
+
+    /** Whether a preview has been published or a row appended. */
+    private boolean hasFirstResult;
 
     /** Creates a committer; {@code wakeUpAction} runs, on any thread, when an append fails or one that the query waits for succeeds. */
     ResultCommitter(QueryLog log, QueryState state, LoggedQuery logged, long maxRowBytes, Runnable wakeUpAction) {
@@ -127,7 +130,7 @@ final class ResultCommitter implements RowSink {
                 startPin(unwrittenPins.remove());
             } else {
                 isCommitting = false;
-                appendRecord(state.getRows().getSize());
+                appendResults(state.getRows().getSize());
                 return;
             }
         }
@@ -145,8 +148,16 @@ final class ResultCommitter implements RowSink {
             writer = new RecordWriter(dictionary);
         }
         writer.writeEnding(ending);
-        appendRecord(isFailure ? 0 : state.getRows().getSize());
+        appendResults(isFailure ? 0 : state.getRows().getSize());
         appends.getLast().thenRun(wakeUpAction);
+    }
+
+    /** Reports that a preview exists. The client receives it once the first record is durable. */
+    void recordPreview() {
+        if (!hasFirstResult && !hasDurableRecord()) {
+            log.expediteAppends();
+        }
+        hasFirstResult = true;
     }
 
     void removeCompletedAppends() {
@@ -189,6 +200,14 @@ final class ResultCommitter implements RowSink {
         if (!supportingDocuments.get(documentIndex)) {
             supportingDocuments.set(documentIndex);
             unpinnedDocuments.add(documentIndex);
+        }
+    }
+
+    private void appendResults(int rowCount) {
+        appendRecord(rowCount);
+        if (!hasFirstResult) {
+            log.expediteAppends();
+            hasFirstResult = rowCount > 0;
         }
     }
 

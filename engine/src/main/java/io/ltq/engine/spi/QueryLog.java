@@ -23,6 +23,9 @@ public interface QueryLog extends AutoCloseable {
      */
     CompletableFuture<Void> appendRecord(byte[] record);
 
+    /** Hints that the query's first result waits for the records appended so far. */
+    default void expediteAppends() {}
+
     /**
      * Runs {@code listener}, on any thread, once this executor has lost the query, also if no append is pending. The
      * default suits a log that only an append can fail.

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchingTest {
     private static final int FRIEND_COUNT = 600;
@@ -83,16 +85,31 @@ class BatchingTest {
 
     @Test
     void commitsPendingRowsOnceTheOldestOutstandingAppendCompletes() {
-        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", 6));
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", 18));
         web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :name 'Name' ."));
-        web.setDelayMillis(path -> path.equals("me") ? 2_000 : path.equals("5") ? 2_900 : 100 * Integer.parseInt(path));
+        web.setDelayMillis(path -> path.equals("me") ? 2_000 : path.equals("17") ? 2_900 : 50 * Integer.parseInt(path));
         log.setLatencyMillis(1_000);
         QueryHandle query =
                 simulation.startQuery(Simulation.createRequest("SELECT * { <me> :follows ?f . ?f :name ?name }"), log);
 
-        scheduler.runUntil(() -> query.getRowCount() == 5);
+        scheduler.runUntil(() -> query.getRowCount() == 17);
 
         assertThat(scheduler.getElapsedMillis()).isEqualTo(2_000 + 1_000 + 1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"*, 3, '[2]'", "(COUNT(*) AS ?count), 3, []", "(COUNT(*) AS ?count), 1000, '[1]'"})
+    void expeditesOnlyTheAppendsThatTheFirstResultWaitsFor(
+            String projection, int latencyMillis, String expectedCounts) {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", 4));
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :name 'Name' ."));
+        web.setDelayMillis(path -> path.equals("me") ? 100 : 100 * Integer.parseInt(path));
+        log.setLatencyMillis(latencyMillis);
+
+        simulation.finishQuery(simulation.startQuery(
+                Simulation.createRequest("SELECT " + projection + " { <me> :follows ?f . ?f :name ?name }"), log));
+
+        assertThat(log.getExpeditedAppendCounts()).hasToString(expectedCounts);
     }
 
     @Test

@@ -16,6 +16,7 @@ public final class SimulatedLog implements QueryLog {
     private int crashIndex = Integer.MAX_VALUE;
     private boolean isCrashRecordDurable;
     private int appendCount;
+    private final List<Integer> expeditedAppendCounts = new ArrayList<>();
     private boolean isClosed;
     private Runnable failureListener = () -> {};
 
@@ -69,6 +70,16 @@ public final class SimulatedLog implements QueryLog {
         return CompletableFuture.runAsync(
                 () -> storeRecord(appendIndex, record),
                 task -> scheduler.schedule(task, latencyMillis, TimeUnit.MILLISECONDS));
+    }
+
+    @Override
+    public void expediteAppends() {
+        expeditedAppendCounts.add(appendCount);
+    }
+
+    /** Returns the number of appends before each call of {@link #expediteAppends}. */
+    public List<Integer> getExpeditedAppendCounts() {
+        return List.copyOf(expeditedAppendCounts);
     }
 
     @Override

@@ -2,19 +2,16 @@ package io.ltq.cluster.log.ledger;
 
 import java.time.Duration;
 
-/**
- * Limits commits to one per interval on average, with a burst allowance so that the successive commits of a lone query
- * do not wait. Not thread-safe.
- */
+/** Limits commits to one per interval on average, after a burst of {@code burstSize}. Not thread-safe. */
 final class CommitPacer {
-    private static final int BURST_SIZE = 4;
-
     private final long intervalNanos;
+    private final int burstSize;
     private long nextCommitNanos;
 
-    CommitPacer(Duration interval, long nowNanos) {
+    CommitPacer(Duration interval, int burstSize, long nowNanos) {
         intervalNanos = interval.toNanos();
-        nextCommitNanos = nowNanos - BURST_SIZE * intervalNanos;
+        this.burstSize = burstSize;
+        nextCommitNanos = nowNanos - burstSize * intervalNanos;
     }
 
     /** Returns the time until the next commit may start. */
@@ -24,7 +21,7 @@ final class CommitPacer {
 
     /** Counts a commit. One that started early postpones the next by no more than one interval. */
     void recordCommit(long nowNanos) {
-        long offsetNanos = Math.max(nextCommitNanos - nowNanos, (1 - BURST_SIZE) * intervalNanos);
+        long offsetNanos = Math.max(nextCommitNanos - nowNanos, (1 - burstSize) * intervalNanos);
         nextCommitNanos = nowNanos + Math.min(0, offsetNanos) + intervalNanos;
     }
 }

@@ -16,7 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,6 @@ final class LedgerWriter {
     private volatile long leaseStartNanos;
 
     // Guarded by this.
-    private final CommitPacer pacer;
     private List<Runnable> commands = new ArrayList<>();
     private boolean isCommitScheduled;
     private boolean isIdle = true;
@@ -56,15 +55,16 @@ final class LedgerWriter {
     private final EntryPacker packer = new EntryPacker();
     private final Queue<Commit> commitsInFlight = new ArrayDeque<>();
     private int inFlightBytes;
-    private boolean hasRecentCommit;
-    private boolean needsConfirmation;
+
+    // Also read by confirmLastCommit, so that it wakes the commit thread only for a confirmation.
+    private final AtomicBoolean hasRecentCommit = new AtomicBoolean();
+    private volatile boolean needsConfirmation;
 
     LedgerWriter(WriteAdvHandle handle, LedgerOwner owner, WriterContext context, long leaseStartNanos) {
         this.handle = handle;
         this.owner = owner;
         this.context = context;
         this.leaseStartNanos = leaseStartNanos;
-        pacer = new CommitPacer(context.commitInterval(), leaseStartNanos);
     }
 
     WriteAdvHandle getHandle() {
@@ -126,6 +126,10 @@ final class LedgerWriter {
         return completion;
     }
 
+    void expediteAppends() {
+        context.commitScheduler().expediteCommits();
+    }
+
     synchronized void closeLog(SlotLog log) {
         openLogs.remove(log);
         submitCommand(() -> packer.closeSlot(log.getLocation().slot()));
@@ -169,8 +173,7 @@ final class LedgerWriter {
         isIdle = false;
         if (!isCommitScheduled) {
             isCommitScheduled = true;
-            long delayNanos = pacer.getDelayNanos(context.clock().getNanos());
-            context.commitThread().schedule(this::runCommands, delayNanos, TimeUnit.NANOSECONDS);
+            context.commitScheduler().scheduleCommit(this::runCommands);
         }
         return true;
     }
@@ -179,7 +182,6 @@ final class LedgerWriter {
         List<Runnable> taken = commands;
         commands = new ArrayList<>();
         isCommitScheduled = false;
-        pacer.recordCommit(context.clock().getNanos());
         return taken;
     }
 
@@ -218,7 +220,7 @@ final class LedgerWriter {
         }
         context.counters().entries().add(writes.size());
         inFlightBytes += byteCount;
-        hasRecentCommit = true;
+        hasRecentCommit.set(true);
         CompletableFuture<Void> write = CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
         commitsInFlight.add(new Commit(write, byteCount, completions));
         write.whenCompleteAsync((result, cause) -> acknowledgeCommits(), context.commitThread());
@@ -248,13 +250,15 @@ final class LedgerWriter {
 
     /** Readers learn that an entry is durable only from a later one, so this adds an empty one if none was written since the last call. */
     void confirmLastCommit() {
+        if (hasRecentCommit.getAndSet(false) || !needsConfirmation) {
+            return;
+        }
         context.commitThread().execute(() -> {
-            if (!hasRecentCommit && updateIdleState() && needsConfirmation) {
+            if (updateIdleState() && needsConfirmation) {
                 needsConfirmation = false;
                 writeCommit();
                 updateIdleState();
             }
-            hasRecentCommit = false;
         });
     }
 

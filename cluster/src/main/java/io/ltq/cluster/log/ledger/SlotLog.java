@@ -55,6 +55,11 @@ public final class SlotLog implements QueryLog {
     }
 
     @Override
+    public void expediteAppends() {
+        writer.expediteAppends();
+    }
+
+    @Override
     public void close() {
         if (!isClosed) {
             isClosed = true;

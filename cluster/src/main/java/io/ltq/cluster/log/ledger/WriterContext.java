@@ -8,8 +8,24 @@ import java.util.concurrent.ScheduledExecutorService;
 /** What the ledger writers of one node share; {@code commitThread} must be a single thread. */
 public record WriterContext(
         ScheduledExecutorService commitThread,
-        Duration commitInterval,
+        CommitScheduler commitScheduler,
         Duration retention,
         TimeSource clock,
         ClusterClock clusterClock,
-        WriteCounters counters) {}
+        WriteCounters counters) {
+    public WriterContext(
+            ScheduledExecutorService commitThread,
+            Duration commitInterval,
+            Duration retention,
+            TimeSource clock,
+            ClusterClock clusterClock,
+            WriteCounters counters) {
+        this(
+                commitThread,
+                new CommitScheduler(commitThread, commitInterval, clock),
+                retention,
+                clock,
+                clusterClock,
+                counters);
+    }
+}

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CommitPacerTest {
     @Test
     void allowsBurstAfterIdlePeriodAndThenOneCommitPerInterval() {
-        CommitPacer pacer = new CommitPacer(Duration.ofNanos(10), 0);
+        CommitPacer pacer = new CommitPacer(Duration.ofNanos(10), 4, 0);
 
         for (long nowNanos : new long[] {0, 1000}) {
             for (long expectedDelayNanos : new long[] {0, 0, 0, 0, 10, 10}) {
