@@ -41,6 +41,11 @@ public record TriplePattern(
         return slotOfPosition[0];
     }
 
+    /** Returns {@link #CONSTANT} unless the object is a variable. */
+    public int getObjectSlot() {
+        return slotOfPosition[2];
+    }
+
     public SlotSet getSlots() {
         return SlotSet.of(IntStream.of(slotOfPosition)
                         .filter(slot -> slot != CONSTANT)

@@ -1,5 +1,8 @@
 package io.ltq.engine.evaluation.join;
 
+import org.apache.jena.graph.Triple;
+import java.util.HashMap;
+import java.util.Map;
 import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
@@ -13,7 +16,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Creates the inputs of an n-way join. A <em>leaf pattern</em> shares only its subject with the other inputs, as
+ * Creates the inputs of an n-way join, and reduces some by semi-joins, so that most rows that join with nothing are never
+ * indexed or probed.
+ *
+ * <p>A <em>value filter</em> has a constant subject, and its object is that of other patterns, as in {@code <me> :city
+ * ?city . ?post :mentions ?city}. Unlike a link, it says nothing about which documents were read, so it tends to reject many
+ * of their rows. Each of those patterns is joined with it first.
+ *
+ * <p>A <em>leaf pattern</em> shares only its subject with the other inputs, as
  * {@code ?like :likedBy ?person} does with {@code ?post :like ?like}. It becomes a semi-join with the input that links to
  * that subject, so a document with only such triples need not be decoded until a row links to it. A semi-join with one
  * input costs time and memory linear in that input; one with a join of several inputs might not.
@@ -23,7 +33,8 @@ final class JoinInputs {
 
     private JoinInputs() {}
 
-    static List<JoinInput> createInputs(List<PlanNode> nodes, OperatorContext context) {
+    static List<JoinInput> createInputs(List<PlanNode> operands, OperatorContext context) {
+        List<PlanNode> nodes = operands.size() > 2 ? applyValueFilters(operands) : operands;
         int[] keyPositions = new int[nodes.size()];
         // A deferring table cannot be shared, and the patterns of an auxiliary query recur in many of its joins.
         SlotSet sharedSlots = context.getDataset().sharesTables() ? SlotSet.EMPTY : JoinGraph.findSharedSlots(nodes);
@@ -46,7 +57,33 @@ final class JoinInputs {
         return inputs;
     }
 
-    /** Prefers keys that are not a plain pattern, since those have passed a filter, a semi-join or a path. */
+    private static List<PlanNode> applyValueFilters(List<PlanNode> operands) {
+        Map<SlotSet, PatternNode> filtersBySlots = new HashMap<>();
+        for (PlanNode operand : operands) {
+            if (operand instanceof PatternNode pattern && isValueFilter(pattern)) {
+                filtersBySlots.putIfAbsent(pattern.getSlots(), pattern);
+            }
+        }
+        List<PlanNode> nodes = new ArrayList<>(operands);
+        for (int position = 0; position < nodes.size() && !filtersBySlots.isEmpty(); position++) {
+            if (nodes.get(position) instanceof PatternNode pattern
+                    && pattern.getPattern().triple().getSubject().isVariable()
+                    && pattern.getPattern().triple().getObject().isVariable()) {
+                PatternNode filter = filtersBySlots.get(SlotSet.of(pattern.getPattern().getObjectSlot()));
+                if (filter != null) {
+                    nodes.set(position, MultiwayJoinNode.createJoin(List.of(pattern, filter.copyWithoutSource())));
+                }
+            }
+        }
+        return nodes;
+    }
+
+    private static boolean isValueFilter(PatternNode node) {
+        Triple triple = node.getPattern().triple();
+        return triple.getSubject().isConcrete() && triple.getObject().isVariable() && node.getSlots().size() == 1;
+    }
+
+    /** Prefers keys that have passed a test: a constant object, a filter, a semi-join or a path. */
     private static int findKeyPosition(PlanNode node, List<PlanNode> nodes, SlotSet sharedSlots) {
         if (!(node instanceof PatternNode leaf)
                 || leaf.getSlots().intersection(sharedSlots).size() != 1) {
@@ -58,7 +95,7 @@ final class JoinInputs {
             if (keys.getSchema().emission() != Emission.STREAMING || !SubjectSemiJoinNode.isApplicable(keys, leaf)) {
                 continue;
             }
-            if (!(keys instanceof PatternNode pattern)) {
+            if (!(keys instanceof PatternNode pattern) || (hasConstantObject(pattern) && !hasConstantObject(leaf))) {
                 return position;
             }
             if (keyPosition == NO_KEYS
@@ -68,5 +105,9 @@ final class JoinInputs {
             }
         }
         return keyPosition;
+    }
+
+    private static boolean hasConstantObject(PatternNode node) {
+        return node.getPattern().triple().getObject().isConcrete();
     }
 }

@@ -25,6 +25,11 @@ public final class PatternNode extends PlanNode {
         return pattern;
     }
 
+    /** Returns a copy that the report of unmatched patterns omits. */
+    public PatternNode copyWithoutSource() {
+        return new PatternNode(new TriplePattern(pattern.triple(), pattern.slotOfPosition(), pattern.graph(), null), prefixes);
+    }
+
     @Override
     public Operator createOperator(OperatorContext context) {
         return new TableScan(context.getDataset().createPatternTable(pattern), context);
