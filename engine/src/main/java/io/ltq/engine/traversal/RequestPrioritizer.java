@@ -66,11 +66,11 @@ final class RequestPrioritizer {
     }
 
     private boolean isBackground(Document document) {
-        Document supplier = document.getSupplier();
-        if (supplier == null) {
+        int supplierIndex = document.getSupplierIndex();
+        if (supplierIndex < 0) {
             return false;
         }
-        return backgroundDocumentIndexes.get(supplier.getIndex())
+        return backgroundDocumentIndexes.get(supplierIndex)
                 || (document.getIndex() < evaluatedLinkCount
                         && isUnjoined(document.getLinkSource(), document.getLinkPredicate()));
     }

@@ -15,12 +15,12 @@ import io.ltq.engine.traversal.graph.Derivations;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
+import io.ltq.engine.traversal.graph.EvaluatorFeed;
 import io.ltq.engine.traversal.graph.LinkExtractor;
 import io.ltq.engine.traversal.graph.OutgoingLinks;
 import io.ltq.engine.traversal.graph.PinnedDocument;
 import io.ltq.engine.traversal.graph.RedirectChains;
 import io.ltq.engine.traversal.graph.RequiredDocuments;
-import io.ltq.engine.traversal.graph.TripleQueue;
 import io.ltq.engine.traversal.loading.DocumentLoader;
 import io.ltq.engine.traversal.loading.LoadListener;
 import io.ltq.engine.traversal.loading.LoaderResources;
@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the query's thread.
  *
  * <p>Invariant: whenever {@link #hasWork} is false, the document table is the closure of the rule over the documents
- * read, and the evaluator has received exactly those documents, apart from the triples that it lets {@link
- * DeferredDocuments} withhold. Stopping only ends the supply of responses, so the
+ * read, and the evaluator has received exactly those documents, apart from the triples that the {@link
+ * EvaluatorFeed} withholds. Stopping only ends the supply of responses, so the
  * invariant also holds after a deadline, a cancel or a LIMIT.
  */
 public final class Traversal {
@@ -53,7 +53,6 @@ public final class Traversal {
     private static final int BACKGROUND_REQUESTS_PER_BATCH = 512;
 
     private final int maxHintingDocumentCount;
-    private final Evaluator evaluator;
     private final Frontier frontier;
     private final DocumentTable documents;
     private final LinkExtractor extractor;
@@ -69,7 +68,7 @@ public final class Traversal {
     private final RequestPrioritizer prioritizer;
     private final StragglerDetector stragglers;
     private final @Nullable QueryRefresh refresh;
-    private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
+    private final EvaluatorFeed feed;
     private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
     private final Queue<Document> restorableDocuments = new ArrayDeque<>();
     private final Queue<Document> unsentBackgroundDocuments = new ArrayDeque<>();
@@ -95,7 +94,6 @@ public final class Traversal {
             Evaluator evaluator,
             List<PinnedDocument> pinnedDocuments,
             Runnable wakeUpAction) {
-        this.evaluator = evaluator;
         maxHintingDocumentCount =
                 plan.rule().scope().isUnrestricted() ? plan.maxDocuments() / (1 + LinkHint.MAX_LINK_COUNT) : 0;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
@@ -103,6 +101,7 @@ public final class Traversal {
         frontier = plan.createFrontier(documents);
         documents.setFurtherLinkListener(frontier::addFurtherLink);
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
+        feed = new EvaluatorFeed(dictionary, documents, evaluator);
         prioritizer = new RequestPrioritizer(evaluator);
         stragglers = plan.stragglerDetectors().apply(documents);
         refresh = plan.refresh();
@@ -120,7 +119,7 @@ public final class Traversal {
         TripleProjection projection = new TripleProjection(dictionary, selectors);
         deferred = demand != null
                 ? null
-                : new DeferredDocuments(dictionary, documents, evaluator, projection.getFilter(), ruleSelectors);
+                : new DeferredDocuments(dictionary, documents, feed, projection.getFilter(), ruleSelectors);
         loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, new RequestCloser());
     }
 
@@ -149,7 +148,7 @@ public final class Traversal {
             if (required.hasWork()) {
                 stepCount += runRequiredSteps(stepBudget);
             }
-            stepCount += extractor.runSteps(stepBudget) + unevaluatedTriples.drainTriples(stepBudget);
+            stepCount += extractor.runSteps(stepBudget) + feed.drainTriples(stepBudget);
         }
         totalStepCount += stepCount;
     }
@@ -224,7 +223,7 @@ public final class Traversal {
 
     /** Reports that the evaluator has no work, so that it can tell which of the links found so far may add rows. */
     public void onEvaluatorIdle() {
-        if (unevaluatedTriples.isEmpty()) {
+        if (feed.isEmpty()) {
             prioritizer.markLinksEvaluated(documents.getSize());
         }
     }
@@ -294,7 +293,7 @@ public final class Traversal {
 
     /** Returns the indexes of the required documents once the evaluator has them all, and null until then. */
     public @Nullable IntCollection findRequiredDocuments() {
-        return required.isSettled() && unevaluatedTriples.isEmpty() ? required.getIndexes() : null;
+        return required.isSettled() && feed.isEmpty() ? required.getIndexes() : null;
     }
 
     public DocumentTable getDocuments() {
@@ -358,7 +357,7 @@ public final class Traversal {
         return documents.getRetainedBytes()
                 + extractor.getRetainedBytes()
                 + required.getRetainedBytes()
-                + (deferred == null ? 0 : deferred.getRetainedBytes());
+                + feed.getRetainedBytes();
     }
 
     /** Sets the expansion permit, if any, to the size that the query is expected to reach. Requires that it has no work. */
@@ -421,7 +420,7 @@ public final class Traversal {
     }
 
     private boolean isProcessingDocument() {
-        return extractor.hasWork() || required.hasWork() || !unevaluatedTriples.isEmpty();
+        return extractor.hasWork() || required.hasWork() || !feed.isEmpty();
     }
 
     private boolean hasDocumentsToSkip() {
@@ -478,13 +477,8 @@ public final class Traversal {
         required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);
         if (outcome instanceof DocumentOutcome.Read) {
-            evaluator.addDocument(document.getIndex(), document.getUrlTerm());
-            unevaluatedTriples.addDocument(document);
+            feed.addDocument(document);
         }
-    }
-
-    private void evaluateTriple(int[] triples, int offset, int documentIndex) {
-        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], documentIndex);
     }
 
     private final class RequestCloser implements LoadListener {

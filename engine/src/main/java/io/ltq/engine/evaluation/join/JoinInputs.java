@@ -1,8 +1,5 @@
 package io.ltq.engine.evaluation.join;
 
-import org.apache.jena.graph.Triple;
-import java.util.HashMap;
-import java.util.Map;
 import io.ltq.engine.evaluation.plan.Emission;
 import io.ltq.engine.evaluation.plan.Operator;
 import io.ltq.engine.evaluation.plan.OperatorContext;
@@ -13,7 +10,10 @@ import io.ltq.engine.evaluation.scan.SubjectSemiJoinNode;
 import io.ltq.engine.evaluation.scan.TableScan;
 import io.ltq.engine.evaluation.state.SlotSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.jena.graph.Triple;
 
 /**
  * Creates the inputs of an n-way join, and reduces some by semi-joins, so that most rows that join with nothing are never
@@ -69,7 +69,8 @@ final class JoinInputs {
             if (nodes.get(position) instanceof PatternNode pattern
                     && pattern.getPattern().triple().getSubject().isVariable()
                     && pattern.getPattern().triple().getObject().isVariable()) {
-                PatternNode filter = filtersBySlots.get(SlotSet.of(pattern.getPattern().getObjectSlot()));
+                PatternNode filter =
+                        filtersBySlots.get(SlotSet.of(pattern.getPattern().getObjectSlot()));
                 if (filter != null) {
                     nodes.set(position, MultiwayJoinNode.createJoin(List.of(pattern, filter.copyWithoutSource())));
                 }
@@ -80,7 +81,9 @@ final class JoinInputs {
 
     private static boolean isValueFilter(PatternNode node) {
         Triple triple = node.getPattern().triple();
-        return triple.getSubject().isConcrete() && triple.getObject().isVariable() && node.getSlots().size() == 1;
+        return triple.getSubject().isConcrete()
+                && triple.getObject().isVariable()
+                && node.getSlots().size() == 1;
     }
 
     /** Prefers keys that have passed a test: a constant object, a filter, a semi-join or a path. */

@@ -27,7 +27,8 @@ public final class PatternNode extends PlanNode {
 
     /** Returns a copy that the report of unmatched patterns omits. */
     public PatternNode copyWithoutSource() {
-        return new PatternNode(new TriplePattern(pattern.triple(), pattern.slotOfPosition(), pattern.graph(), null), prefixes);
+        return new PatternNode(
+                new TriplePattern(pattern.triple(), pattern.slotOfPosition(), pattern.graph(), null), prefixes);
     }
 
     @Override

@@ -1,19 +1,22 @@
 package io.ltq.engine.traversal.demand;
 
 import io.ltq.engine.evaluation.Evaluator;
+import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
-import io.ltq.engine.traversal.graph.TripleQueue;
+import io.ltq.engine.traversal.graph.DocumentTable;
+import io.ltq.engine.traversal.graph.EvaluatorFeed;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
 /** Evaluates a query that steers traversal, only ever over whole documents. Confined to the query's thread. */
 final class AuxiliaryQuery {
     private final Evaluator evaluator;
-    private final TripleQueue unevaluatedTriples = new TripleQueue(this::evaluateTriple);
+    private final EvaluatorFeed feed;
     private final Queue<Document> unevaluatedDocuments = new ArrayDeque<>();
     private boolean hasEvaluatorWork;
 
-    AuxiliaryQuery(Evaluator evaluator) {
+    AuxiliaryQuery(Evaluator evaluator, TermDictionary dictionary, DocumentTable documents) {
+        feed = new EvaluatorFeed(dictionary, documents, evaluator);
         this.evaluator = evaluator;
         hasEvaluatorWork = true;
     }
@@ -34,6 +37,10 @@ final class AuxiliaryQuery {
         hasEvaluatorWork = true;
     }
 
+    long getRetainedBytes() {
+        return evaluator.getRetainedBytes() + feed.getRetainedBytes();
+    }
+
     boolean hasWork() {
         return hasEvaluatorWork;
     }
@@ -41,20 +48,14 @@ final class AuxiliaryQuery {
     /** Does about {@code stepBudget} steps, and returns at least 1. Requires {@link #hasWork}. */
     int runSteps(int stepBudget) {
         while (!unevaluatedDocuments.isEmpty()) {
-            Document document = unevaluatedDocuments.remove();
-            evaluator.addDocument(document.getIndex(), document.getUrlTerm());
-            unevaluatedTriples.addDocument(document);
+            feed.addDocument(unevaluatedDocuments.remove());
         }
-        int stepCount = unevaluatedTriples.drainTriples(stepBudget);
-        if (unevaluatedTriples.isEmpty()) {
+        int stepCount = feed.drainTriples(stepBudget);
+        if (feed.isEmpty()) {
             long previousCount = evaluator.getStepCount();
             hasEvaluatorWork = evaluator.runSlice(stepBudget);
             stepCount += 1 + (int) (evaluator.getStepCount() - previousCount);
         }
         return stepCount;
-    }
-
-    private void evaluateTriple(int[] triples, int offset, int documentIndex) {
-        evaluator.addTriple(triples[offset], triples[offset + 1], triples[offset + 2], documentIndex);
     }
 }

@@ -2,7 +2,6 @@ package io.ltq.engine.traversal.demand;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
-import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.LinkGate;
 import io.ltq.engine.traversal.graph.TripleQueue;
@@ -24,14 +23,14 @@ final class BackwardGuardQuery {
     private int checkedSubject = NONE;
     private boolean isStarted;
 
-    BackwardGuardQuery(Evaluator evaluator, IntSet linkPredicates, LinkGate gate) {
-        query = new AuxiliaryQuery(evaluator);
+    BackwardGuardQuery(AuxiliaryQuery query, IntSet linkPredicates, LinkGate gate) {
+        this.query = query;
         this.linkPredicates = linkPredicates;
         this.gate = gate;
     }
 
-    Evaluator getEvaluator() {
-        return query.getEvaluator();
+    AuxiliaryQuery getQuery() {
+        return query;
     }
 
     /** Queues a document that was read. */

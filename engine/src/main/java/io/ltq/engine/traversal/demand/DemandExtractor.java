@@ -3,7 +3,6 @@ package io.ltq.engine.traversal.demand;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 import static java.util.Objects.requireNonNull;
 
-import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.RowSink;
 import io.ltq.engine.evaluation.TripleSelector;
 import io.ltq.engine.rdf.TermDictionary;
@@ -55,16 +54,21 @@ public final class DemandExtractor implements LinkExtractor {
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
         RowSink linkSink = (terms, sortKey, rank, support) -> acceptLink(terms);
         linkQuery = new AuxiliaryQuery(
-                requireNonNull(demand.linkPlan()).createEvaluator(dictionary, nowEpochMillis, linkSink));
+                requireNonNull(demand.linkPlan()).createEvaluator(dictionary, nowEpochMillis, linkSink),
+                dictionary,
+                documents);
         DemandRule.BackwardGuards backward = demand.backwardGuards();
         backwardGuards = backward == null
                 ? null
                 : new BackwardGuardQuery(
-                        backward.linkPlan().createEvaluator(dictionary, nowEpochMillis, linkSink),
+                        new AuxiliaryQuery(
+                                backward.linkPlan().createEvaluator(dictionary, nowEpochMillis, linkSink),
+                                dictionary,
+                                documents),
                         IntOpenHashSet.toSet(backward.linkPredicates().stream().mapToInt(dictionary::internNode)),
                         gate);
         certainLinks = new CertainLinkIndex(demand.certainLinks(), dictionary);
-        leaders = demand.topK() == null ? null : new Leaders(demand.topK(), dictionary, nowEpochMillis);
+        leaders = demand.topK() == null ? null : new Leaders(demand.topK(), dictionary, documents, nowEpochMillis);
         topK = leaders == null ? null : new TopKScheduler(leaders, documents, gate);
     }
 
@@ -74,7 +78,7 @@ public final class DemandExtractor implements LinkExtractor {
         List<TripleSelector> selectors = new ArrayList<>(walk.getSelectors());
         selectors.addAll(linkQuery.getEvaluator().getSelectors());
         if (backwardGuards != null) {
-            selectors.addAll(backwardGuards.getEvaluator().getSelectors());
+            selectors.addAll(backwardGuards.getQuery().getEvaluator().getSelectors());
         }
         return selectors;
     }
@@ -149,7 +153,8 @@ public final class DemandExtractor implements LinkExtractor {
 
     /** Returns the number of steps that the link queries and their threshold have taken. */
     public long getEvaluationStepCount() {
-        return sumOverLinkEvaluators(Evaluator::getStepCount) + (leaders == null ? 0 : leaders.getStepCount());
+        return sumOverLinkQueries(query -> query.getEvaluator().getStepCount())
+                + (leaders == null ? 0 : leaders.getStepCount());
     }
 
     @Override
@@ -157,13 +162,13 @@ public final class DemandExtractor implements LinkExtractor {
         return walk.getRetainedBytes()
                 + gate.getRetainedBytes()
                 + certainLinks.getRetainedBytes()
-                + sumOverLinkEvaluators(Evaluator::getRetainedBytes)
+                + sumOverLinkQueries(AuxiliaryQuery::getRetainedBytes)
                 + (topK == null ? 0 : topK.getRetainedBytes());
     }
 
-    private long sumOverLinkEvaluators(ToLongFunction<Evaluator> getCount) {
-        return getCount.applyAsLong(linkQuery.getEvaluator())
-                + (backwardGuards == null ? 0 : getCount.applyAsLong(backwardGuards.getEvaluator()));
+    private long sumOverLinkQueries(ToLongFunction<AuxiliaryQuery> getCount) {
+        return getCount.applyAsLong(linkQuery)
+                + (backwardGuards == null ? 0 : getCount.applyAsLong(backwardGuards.getQuery()));
     }
 
     private void acceptLink(int[] terms) {

@@ -8,6 +8,7 @@ import io.ltq.engine.evaluation.plan.ProbeOrder;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.reachability.demand.DemandRule;
 import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentTable;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,10 +32,12 @@ final class Leaders {
     private boolean isUpdating;
     private boolean isPreviewRequested;
 
-    Leaders(DemandRule.TopK topK, TermDictionary dictionary, long nowEpochMillis) {
+    Leaders(DemandRule.TopK topK, TermDictionary dictionary, DocumentTable documents, long nowEpochMillis) {
         this.topK = topK;
         query = new AuxiliaryQuery(
-                topK.leaderPlan().createEvaluator(dictionary, nowEpochMillis, (terms, sortKey, rank, support) -> {}));
+                topK.leaderPlan().createEvaluator(dictionary, nowEpochMillis, (terms, sortKey, rank, support) -> {}),
+                dictionary,
+                documents);
         context = new OperatorContext(dictionary, nowEpochMillis, THRESHOLD_SLOT + 1, ProbeOrder.ADAPTIVE);
         operands = context.createRow();
         ExprVar key = new ExprVar("key");
@@ -123,6 +126,6 @@ final class Leaders {
     }
 
     long getRetainedBytes() {
-        return query.getEvaluator().getRetainedBytes() + context.getRegistry().getRetainedBytes();
+        return query.getRetainedBytes() + context.getRegistry().getRetainedBytes();
     }
 }

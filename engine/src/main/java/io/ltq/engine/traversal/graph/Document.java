@@ -64,6 +64,11 @@ public final class Document {
         return getReferencedDocument(SUPPLIER);
     }
 
+    /** Returns the index of {@link #getSupplier}, or -1. */
+    public int getSupplierIndex() {
+        return getField(SUPPLIER) - 1;
+    }
+
     /** Returns the other term of the triple that first linked here; NONE where there is none or it is unknown. */
     public int getLinkSource() {
         return getField(LINK_SOURCE);

@@ -3,6 +3,7 @@ package io.ltq.engine.traversal.graph;
 import io.ltq.api.Access;
 import io.ltq.api.Outcome;
 import io.ltq.api.Reason;
+import io.ltq.engine.rdf.ByteSearch;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +29,18 @@ public sealed interface DocumentOutcome {
         public static final int SHA256_BYTES = 32;
 
         public static Read of(byte[] sha256, Access access, long fetchedAtMillis, boolean isAnonymousCopy) {
-            ByteBuffer hash = ByteBuffer.wrap(sha256);
             return new Read(
-                    hash.getLong(),
-                    hash.getLong(),
-                    hash.getLong(),
-                    hash.getLong(),
+                    readHashWord(sha256, 0),
+                    readHashWord(sha256, 1),
+                    readHashWord(sha256, 2),
+                    readHashWord(sha256, 3),
                     access,
                     fetchedAtMillis,
                     isAnonymousCopy);
+        }
+
+        private static long readHashWord(byte[] sha256, int wordIndex) {
+            return Long.reverseBytes(ByteSearch.readLong(sha256, wordIndex * Long.BYTES));
         }
 
         public byte[] copySha256() {

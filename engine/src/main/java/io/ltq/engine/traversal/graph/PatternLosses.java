@@ -45,6 +45,9 @@ public final class PatternLosses {
     }
 
     void onDocumentSettled(Document document) {
+        if (document.isRead()) {
+            return;
+        }
         if (isLost(document)) {
             lostCountsByFirstState.addTo(document.getFirstState(), 1);
         } else if (document.getRedirectTarget() != null) {

@@ -41,10 +41,11 @@ class DeferredDocumentsTest {
     private final DocumentTable documents = new DocumentTable(dictionary, DocumentScope.UNRESTRICTED, unused -> {});
     private final Document seed = documents.addSeed("https://pods.test/seed");
     private final Document document = documents.addSeed(URL);
+    private final EvaluatorFeed feed = new EvaluatorFeed(dictionary, documents, evaluator);
     private final DeferredDocuments deferred = new DeferredDocuments(
             dictionary,
             documents,
-            evaluator,
+            feed,
             filter,
             List.of(new TripleSelector(TermDictionary.NONE, link, TermDictionary.NONE)));
 
@@ -101,8 +102,10 @@ class DeferredDocumentsTest {
 
     private boolean tryDefer(String turtle) {
         SourceDocument source = new SourceDocument(URL, "text/turtle", (turtle + " ".repeat(50)).getBytes(UTF_8));
-        evaluator.addDocument(document.getIndex(), document.getUrlTerm());
-        return deferred.tryDefer(document, OUTCOME, new TripleBlockWriter().writeBlock(source, filter.getPredicates()));
+        boolean isDeferred = deferred.tryDefer(
+                document, OUTCOME, new TripleBlockWriter().writeBlock(source, filter.getPredicates()));
+        feed.addDocument(document);
+        return isDeferred;
     }
 
     private void addLike(String iri) {
