@@ -96,7 +96,7 @@ final class FetchLoop implements SchedulerHost {
         nextTickNanos = lastTickNanos;
         foregroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
         backgroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
-        client = new PodHttpClient(connector, clock, counters, this::scheduleWork);
+
         scheduler = new PodScheduler(
                 this,
                 shared.authority(),
@@ -107,6 +107,7 @@ final class FetchLoop implements SchedulerHost {
                 counters,
                 shared.config().hedgeDelay(),
                 thresholds.selectiveCaching());
+        client = new PodHttpClient(connector, clock, counters, this::scheduleWork, scheduler::prefetchResponses);
     }
 
     /** Thread-safe. */

@@ -1,9 +1,9 @@
 package io.ltq.fetch;
 
 import io.ltq.fetch.pod.PodLocation;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns each pod to one event loop, for as long as the pod patterns stay the same. With many origins, an origin's pods
@@ -16,18 +16,21 @@ final class LoopRoutes {
     private final int loopCount;
     private final boolean routesByOrigin;
 
-    /** For each spread origin, the keys of the pods that are still on its own loop. */
-    private final Map<String, Set<String>> retainedPodsByOrigin = new ConcurrentHashMap<>();
+    /** By the index of a spread origin, the keys of the pods that are still on its own loop. */
+    private final AtomicReferenceArray<@Nullable Set<String>> retainedPodsByOrigin;
 
     LoopRoutes(int loopCount, int namedOriginCount) {
         this.loopCount = loopCount;
+        retainedPodsByOrigin = new AtomicReferenceArray<>(namedOriginCount);
         routesByOrigin = namedOriginCount >= MIN_ORIGINS_PER_LOOP * loopCount;
     }
 
     int getLoopIndex(PodLocation location) {
         if (routesByOrigin && location.originIndex() >= 0) {
-            Set<String> retainedPods = retainedPodsByOrigin.get(location.rules().origin());
-            if (retainedPods == null || !location.matchedPattern() || retainedPods.contains(location.podKey())) {
+            Set<String> retainedPods = retainedPodsByOrigin.get(location.originIndex());
+            if (retainedPods == null
+                    || !location.matchedPattern()
+                    || (!retainedPods.isEmpty() && retainedPods.contains(location.podKey()))) {
                 return location.originIndex() % loopCount;
             }
         }
@@ -39,11 +42,11 @@ final class LoopRoutes {
         return routesByOrigin
                 && location.originIndex() >= 0
                 && location.matchedPattern()
-                && !retainedPodsByOrigin.containsKey(location.rules().origin());
+                && retainedPodsByOrigin.get(location.originIndex()) == null;
     }
 
-    /** Hashes the pods of {@code origin}, except for as long as they are in the concurrent set {@code retainedPods}. */
-    void spreadOrigin(String origin, Set<String> retainedPods) {
-        retainedPodsByOrigin.put(origin, retainedPods);
+    /** Hashes the pods of an origin, except for as long as they are in the concurrent set {@code retainedPods}. */
+    void spreadOrigin(int originIndex, Set<String> retainedPods) {
+        retainedPodsByOrigin.set(originIndex, retainedPods);
     }
 }

@@ -3,7 +3,7 @@ package io.ltq.fetch;
 import static java.util.Comparator.comparingInt;
 
 import io.ltq.fetch.pod.PodLocation;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +22,19 @@ final class OriginSpreader {
     private static final double MAX_DEMAND_TO_MEAN = 1.25;
 
     private final int minDemand;
-    private final Object2IntOpenHashMap<String> demandByOrigin = new Object2IntOpenHashMap<>();
+
+    private static final class OriginDemand {
+        /** Any of the origin's. */
+        final PodLocation location;
+
+        int count;
+
+        OriginDemand(PodLocation location) {
+            this.location = location;
+        }
+    }
+
+    private final Int2ObjectOpenHashMap<OriginDemand> demandByOrigin = new Int2ObjectOpenHashMap<>();
 
     /** The sets that this loop has passed to {@link LoopRoutes#spreadOrigin}, while they are not empty. */
     private final List<Set<String>> retainedPodSets = new ArrayList<>();
@@ -46,7 +58,12 @@ final class OriginSpreader {
             demandByOrigin.clear();
         }
         if (currentRoutes.canSpread(location)) {
-            demandByOrigin.addTo(location.rules().origin(), 1);
+            OriginDemand demand = demandByOrigin.get(location.originIndex());
+            if (demand == null) {
+                demand = new OriginDemand(location);
+                demandByOrigin.put(location.originIndex(), demand);
+            }
+            demand.count++;
         }
     }
 
@@ -61,11 +78,14 @@ final class OriginSpreader {
         retainedPodSets.removeIf(Set::isEmpty);
         boolean isOverloaded = demandCount >= Math.max(minDemand, MAX_DEMAND_TO_MEAN * meanDemandPerSecond);
         if (isOverloaded && wasOverloaded && routes != null && !demandByOrigin.isEmpty()) {
-            String origin = Collections.max(demandByOrigin.keySet(), comparingInt(demandByOrigin::getInt));
+            PodLocation busiest =
+                    Collections.max(demandByOrigin.values(), comparingInt(demand -> demand.count)).location;
             Set<String> retained = ConcurrentHashMap.newKeySet();
-            podKeys.stream().filter(key -> key.startsWith(origin)).forEach(retained::add);
+            podKeys.stream()
+                    .filter(key -> key.startsWith(busiest.rules().origin()))
+                    .forEach(retained::add);
             retainedPodSets.add(retained);
-            routes.spreadOrigin(origin, retained);
+            routes.spreadOrigin(busiest.originIndex(), retained);
             isOverloaded = false;
         }
         wasOverloaded = isOverloaded;

@@ -15,8 +15,8 @@ import java.util.function.Consumer;
  * Confined to that loop, except where a method says otherwise.
  */
 final class WaiterInbox {
-    /** Large enough to overlap cache misses, and small enough to stay in the first-level cache. */
-    private static final int BATCH_SIZE = 64;
+    /** Large enough to overlap cache misses, and small enough to stay in the second-level cache. */
+    private static final int BATCH_SIZE = 128;
 
     private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
 

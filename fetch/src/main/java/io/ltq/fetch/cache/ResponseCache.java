@@ -10,7 +10,7 @@ import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
-import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -32,9 +32,7 @@ public final class ResponseCache {
     /** Keeps the authors of links from choosing URLs that collide in the table. */
     private final long keyFactor = ThreadLocalRandom.current().nextLong() | 1;
 
-    /** In the order in which the hand reaches them. */
-    private final Long2ObjectLinkedOpenHashMap<StoredResponse> entries =
-            new Long2ObjectLinkedOpenHashMap<>(16, Hash.FAST_LOAD_FACTOR);
+    private final Entries entries = new Entries();
 
     private long byteCount;
 
@@ -43,15 +41,40 @@ public final class ResponseCache {
 
     private long lastSweepNanos;
 
+    /** In the order in which the hand reaches them. */
+    private static final class Entries extends Long2ObjectLinkedOpenHashMap<StoredResponse> {
+        private static final long serialVersionUID = 1;
+
+        Entries() {
+            super(DEFAULT_INITIAL_SIZE, FAST_LOAD_FACTOR);
+        }
+
+        int loadSlot(long entryKey) {
+            return (int) key[(int) HashCommon.mix(entryKey) & mask];
+        }
+    }
+
     public ResponseCache(CacheBudget budget, RunningClock clock) {
         this.budget = budget;
         this.clock = clock;
     }
 
-    public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
-        StoredResponse entry = entries.get(computeKey(url, CredentialScope.ANONYMOUS));
+    /** Reads the slot of the anonymous response to the URL with {@code urlHashCode}, and returns a value for a prefetcher. */
+    public int loadSlot(int urlHashCode) {
+        return entries.loadSlot(computeKey(urlHashCode, CredentialScope.ANONYMOUS));
+    }
+
+    /** As {@link #loadSlot}, for the entry in that slot. */
+    public int loadEntry(int urlHashCode) {
+        StoredResponse entry = entries.get(computeKey(urlHashCode, CredentialScope.ANONYMOUS));
+        return entry == null ? 0 : entry.loadState();
+    }
+
+    /** As {@link #loadEntry}, for the arrays of that entry. */
+    public void prefetchContent(int urlHashCode, Prefetcher prefetcher) {
+        StoredResponse entry = entries.get(computeKey(urlHashCode, CredentialScope.ANONYMOUS));
         if (entry != null) {
-            entry.prefetchState(prefetcher);
+            entry.prefetchContent(prefetcher);
         }
     }
 
@@ -149,6 +172,10 @@ public final class ResponseCache {
     }
 
     private long computeKey(DocumentUrl url, CredentialScope scope) {
-        return ((long) scope.hashCode() << Integer.SIZE ^ Integer.toUnsignedLong(url.hashCode())) * keyFactor;
+        return computeKey(url.hashCode(), scope);
+    }
+
+    private long computeKey(int urlHashCode, CredentialScope scope) {
+        return ((long) scope.hashCode() << Integer.SIZE ^ Integer.toUnsignedLong(urlHashCode)) * keyFactor;
     }
 }

@@ -127,9 +127,14 @@ final class StoredResponse {
         return responseBytes + projectedBody.length;
     }
 
-    void prefetchState(Prefetcher prefetcher) {
-        prefetcher.prefetchRange(fields, 0, fields.length);
-        prefetcher.consumeValue(projectedBody.length);
+    /** Returns a value for a prefetcher. */
+    int loadState() {
+        return (int) (sentAtNanos + sharedLifetimeNanos) + status + (projection == null ? 0 : 1);
+    }
+
+    void prefetchContent(Prefetcher prefetcher) {
+        prefetcher.consumeValue(
+                fields[0] + fields[fields.length - 1] + projectedBody.length + directives.lifetimeSeconds());
     }
 
     private Fetched createDocument(byte[] documentBody, @Nullable PredicateSet predicates) {

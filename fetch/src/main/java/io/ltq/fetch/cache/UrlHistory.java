@@ -4,7 +4,6 @@ import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -68,8 +67,9 @@ public final class UrlHistory {
         return slots[slot + URL_HASH] == url.hashCode() ? getAgeMillis(slot + RESPONSE_TIME) : Long.MAX_VALUE;
     }
 
-    public void prefetchSlot(DocumentUrl url, Prefetcher prefetcher) {
-        prefetcher.consumeValue(slots[getSlot(url)]);
+    /** Reads the slot of the URL with {@code urlHashCode}, and returns a value for a prefetcher. */
+    public int loadSlot(int urlHashCode) {
+        return slots[getSlot(urlHashCode)];
     }
 
     public Visibility getVisibility(DocumentUrl url) {
@@ -134,6 +134,10 @@ public final class UrlHistory {
     }
 
     private int getSlot(DocumentUrl url) {
-        return (HashCommon.mix(url.hashCode()) & slotMask) * SLOT_LENGTH;
+        return getSlot(url.hashCode());
+    }
+
+    private int getSlot(int urlHashCode) {
+        return (HashCommon.mix(urlHashCode) & slotMask) * SLOT_LENGTH;
     }
 }

@@ -1,6 +1,5 @@
 package io.ltq.fetch.http;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
@@ -96,9 +95,6 @@ public interface Exchange {
 
     /** Returns whether this process may still deliver requests to the pod. */
     boolean isAuthorized();
-
-    /** Loads what the handling of the response reads into the processor's cache. */
-    void prefetchState(Prefetcher prefetcher);
 
     /**
      * Reports, once per written request, that it arrives within {@code delayNanos} from now or never. It may follow the

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -30,6 +31,8 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     /** A peer that provokes this many bytes of acknowledgements without reading them is disconnected. */
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
 
+    private static final int MAX_PREFETCHED_COUNT = 256;
+    private static final int TYPICAL_REQUEST_BYTES = 1024;
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
 
     private final StreamTable streams = new StreamTable();
@@ -79,6 +82,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     void sendRequests(ArrayDeque<Exchange> queue) {
         boolean corked = false;
         long sendableBytes = getSendableBytes();
+        prefetchFields(queue);
         while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked() && sendableBytes > 0) {
             ByteBuf requests = encodeRequests(queue, Math.min(sendableBytes, MAX_WRITE_BYTES));
             sendableBytes -= requests.readableBytes();
@@ -173,12 +177,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                 answered.add(transfer.exchange);
             }
         }
-        for (Exchange exchange : answered) {
-            prefetcher.consumeValue(exchange.getUrl().text().length());
-        }
-        for (Exchange exchange : answered) {
-            exchange.prefetchState(prefetcher);
-        }
+        client.prefetchResponses(answered);
         answered.clear();
     }
 
@@ -300,6 +299,19 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         return state == null ? Long.MAX_VALUE : state.getSendableBytes();
     }
 
+    /** Loads the tokens of the next requests, each of which was last used a long time ago. */
+    private void prefetchFields(ArrayDeque<Exchange> queue) {
+        long remainingCount = Math.min(MAX_PREFETCHED_COUNT, maxStreamCount - streams.size());
+        for (Iterator<Exchange> iterator = queue.iterator();
+                remainingCount > 0 && iterator.hasNext();
+                remainingCount--) {
+            List<HeaderField> fields = iterator.next().getHeaderFields();
+            if (!fields.isEmpty()) {
+                fields.get(0).prefetchValue(prefetcher);
+            }
+        }
+    }
+
     private void resumeIfWindowLimited() {
         if (windowLimited) {
             pool.requestDispatch();
@@ -312,7 +324,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
      */
     private ByteBuf encodeRequests(ArrayDeque<Exchange> queue, long maxBytes) {
         written.clear();
-        ByteBuf output = channel.alloc().ioBuffer(8192);
+        ByteBuf output = channel.alloc()
+                .ioBuffer(
+                        (int) Math.min((long) queue.size() * TYPICAL_REQUEST_BYTES, maxBytes) + TYPICAL_REQUEST_BYTES);
         while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < maxBytes) {
             Exchange exchange = queue.remove();
             if (pool.tryMoveExchange(exchange)) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -55,6 +56,7 @@ public final class PodHttpClient implements AutoCloseable {
     final LargeTransfers largeTransfers = new LargeTransfers(this);
     final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
+    private final Consumer<List<Exchange>> responsePrefetcher;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
     private final Map<OriginRules, OriginPool> http1OnlyPools = new HashMap<>();
@@ -86,8 +88,19 @@ public final class PodHttpClient implements AutoCloseable {
     /** When this process may last have been cut off from the network, or -1. */
     long lastOwnOutageNanos = -1;
 
-    /** {@code workListener} runs whenever there is something new to send. */
-    public PodHttpClient(Connector connector, RunningClock clock, FetchCounters counters, Runnable workListener) {
+    /**
+     * Creates a client without connections.
+     *
+     * @param workListener runs whenever there is something new to send
+     * @param responsePrefetcher receives, and must not retain, the exchanges whose responses are about to be reported
+     */
+    public PodHttpClient(
+            Connector connector,
+            RunningClock clock,
+            FetchCounters counters,
+            Runnable workListener,
+            Consumer<List<Exchange>> responsePrefetcher) {
+        this.responsePrefetcher = responsePrefetcher;
         this.eventLoop = connector.eventLoop;
         decoderQueue = new DecoderQueue(eventLoop, DECODERS);
         this.connector = connector;
@@ -200,6 +213,10 @@ public final class PodHttpClient implements AutoCloseable {
     /** Writes the path and query of {@code url}. */
     static void writeTarget(DocumentUrl url, ByteBuf output) {
         ByteBufUtil.writeUtf8(output, url.text(), url.pathStart(), url.text().length());
+    }
+
+    void prefetchResponses(List<Exchange> exchanges) {
+        responsePrefetcher.accept(exchanges);
     }
 
     boolean isClosed() {

@@ -1,10 +1,78 @@
 package io.ltq.fetch.pod;
 
-/**
- * The pod of a URL, as far as the fetch policy determines it.
- *
- * @param podKey the pod's root in lower case and without a trailing slash; the origin if no pattern matched
- * @param matchedPattern false if the origin's pods are told apart by storage discovery
- * @param originIndex the origin's index among those that pod patterns name without a wildcard, or -1
- */
-public record PodLocation(String podKey, int shard, OriginRules rules, boolean matchedPattern, int originIndex) {}
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The pod of a URL, as far as the fetch policy determines it. It refers to the URL instead of copying the pod's key. Immutable. */
+public final class PodLocation {
+    private final String text;
+    private final int keyLength;
+    private final long keyHash;
+    private final int shard;
+    private final OriginRules rules;
+    private final boolean matchedPattern;
+    private final int originIndex;
+
+    /** The key is the first {@code keyLength} characters of {@code text}, of which only ASCII letters may be in upper case. */
+    PodLocation(String text, int keyLength, int shard, OriginRules rules, boolean matchedPattern, int originIndex) {
+        this.text = text;
+        this.keyLength = keyLength;
+        this.shard = shard;
+        this.rules = rules;
+        this.matchedPattern = matchedPattern;
+        this.originIndex = originIndex;
+        keyHash = KeyedHash.hashPrefix(text, keyLength, true);
+    }
+
+    /** Returns the {@link #keyHash} of a location whose key is {@code podKey}. */
+    public static long hashKey(String podKey) {
+        return KeyedHash.hashPrefix(podKey, podKey.length(), true);
+    }
+
+    /** Returns the pod's root in lower case and without a trailing slash; the origin if no pattern matched. */
+    public String podKey() {
+        return text.substring(0, keyLength).toLowerCase(Locale.ROOT);
+    }
+
+    public long keyHash() {
+        return keyHash;
+    }
+
+    public int shard() {
+        return shard;
+    }
+
+    public OriginRules rules() {
+        return rules;
+    }
+
+    /** Returns false if the origin's pods are told apart by storage discovery. */
+    public boolean matchedPattern() {
+        return matchedPattern;
+    }
+
+    /** Returns the origin's index among those that pod patterns name without a wildcard, or -1. */
+    public int originIndex() {
+        return originIndex;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PodLocation location
+                && podKey().equals(location.podKey())
+                && shard == location.shard
+                && rules.equals(location.rules)
+                && matchedPattern == location.matchedPattern
+                && originIndex == location.originIndex;
+    }
+
+    @Override
+    public int hashCode() {
+        return shard;
+    }
+
+    @Override
+    public String toString() {
+        return podKey();
+    }
+}

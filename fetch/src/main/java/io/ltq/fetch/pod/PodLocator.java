@@ -102,25 +102,27 @@ public final class PodLocator {
         if (named == null || keyEnd < 0) {
             return locatePod(url).shard();
         }
-        int keyHash = 0;
-        for (int index = 0; index < keyEnd; index++) {
-            keyHash = 31 * keyHash + AsciiString.toLowerCase(url.text().charAt(index));
-        }
-        return computeShard(keyHash, named.index());
+        return computeShard(url.text(), keyEnd, named.index());
     }
 
     public PodLocation locatePod(DocumentUrl url) {
         NamedOrigin named = namedOrigins.get(url.text());
         OriginRules rules = named == null ? createRules(url.getOrigin(), false) : named.rules();
         int originIndex = named == null ? -1 : named.index();
-        String text = hasPlainPod(url) ? url.text() : toIdentityForm(url);
+        boolean isPlain = hasPlainPod(url);
+        String text = isPlain ? url.text() : toIdentityForm(url);
         int keyEnd = findKeyEnd(text, url.pathStart(), rules.origin(), named);
         if (keyEnd < 0) {
+            String origin = rules.origin();
             return new PodLocation(
-                    rules.origin(), computeShard(rules.origin().hashCode(), -1), rules, false, originIndex);
+                    origin, origin.length(), computeShard(origin, origin.length(), -1), rules, false, originIndex);
         }
-        String podKey = text.substring(0, keyEnd).toLowerCase(Locale.ROOT);
-        return new PodLocation(podKey, computeShard(podKey.hashCode(), originIndex), rules, true, originIndex);
+        if (!isPlain) {
+            // The identity form may have letters beyond ASCII.
+            text = text.substring(0, keyEnd).toLowerCase(Locale.ROOT);
+            keyEnd = text.length();
+        }
+        return new PodLocation(text, keyEnd, computeShard(text, keyEnd, originIndex), rules, true, originIndex);
     }
 
     /** Only the part of the path that a pattern matches must be in identity form, and nearly always is. */
@@ -147,7 +149,11 @@ public final class PodLocator {
     }
 
     /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */
-    private int computeShard(int podKeyHash, int originIndex) {
+    private int computeShard(String text, int keyLength, int originIndex) {
+        int podKeyHash = 0;
+        for (int index = 0; index < keyLength; index++) {
+            podKeyHash = 31 * podKeyHash + AsciiString.toLowerCase(text.charAt(index));
+        }
         int hash = HashCommon.murmurHash3(podKeyHash) & (HALF_SHARD_COUNT - 1);
         return originIndex < 0
                 ? HALF_SHARD_COUNT + hash

@@ -49,7 +49,7 @@ final class PauseKeeper {
         boolean pausesCredential = reason == Reason.POD_RATE_LIMIT && !request.scope.isAnonymous();
         CredentialScope scope = pausesCredential ? request.scope : CredentialScope.ANONYMOUS;
         PodPauses pauses = getOrCreatePauses(pod);
-        String directoryKey = sharedRoots.containsRoot(pod.key) ? null : findDirectoryKey(pod, request.url);
+        String directoryKey = sharedRoots.containsRoot(pod.getKey()) ? null : findDirectoryKey(pod, request.url);
         long podNanos = durationNanos;
         if (directoryKey != null) {
             PodPauses directory = pauses.getOrCreateDirectoryPauses(directoryKey);
@@ -58,7 +58,8 @@ final class PauseKeeper {
             podNanos = Math.min(durationNanos, pauses.countPausedDirectories() * BYSTANDER_PAUSE_NANOS);
         }
         addPause(pauses, scope, request.user, reason, podNanos);
-        sharePauses(pauses, pod.key, !pod.location.matchedPattern() && pod.undiscovered == null, scope, request.user);
+        sharePauses(
+                pauses, pod.getKey(), !pod.location.matchedPattern() && pod.undiscovered == null, scope, request.user);
         if (request.isForIssuer() && !pausesCredential) {
             pauses.pauseIssuer(clock.getElapsedNanos() + Math.min(durationNanos, BYSTANDER_PAUSE_NANOS));
         }
@@ -87,7 +88,7 @@ final class PauseKeeper {
 
     private void adoptSharedPause(Pod pod, @Nullable String directoryKey, CredentialScope scope, String user) {
         SharedPauses.Pause pause =
-                sharedPauses.findPause(createTarget(directoryKey == null ? pod.key : directoryKey, scope, user));
+                sharedPauses.findPause(createTarget(directoryKey == null ? pod.getKey() : directoryKey, scope, user));
         if (pause != null) {
             PodPauses pauses = getOrCreatePauses(pod);
             addPause(

@@ -1,6 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.SendAuthority;
 import java.util.Arrays;
@@ -113,8 +112,9 @@ final class PermitLimiter {
         return reservedCount + inTransitCount + arrivedCount == 0;
     }
 
-    void prefetchState(Prefetcher prefetcher) {
-        prefetcher.consumeValue((int) arrivalTimes[0]);
+    /** Returns a value for a prefetcher. */
+    int loadState() {
+        return (int) (arrivalTimes[0] + arrivalTimes[TYPICAL_ARRIVAL_COUNT - 1]);
     }
 
     private int getUsableCount(PermitGrant grant, long nowNanos) {

@@ -8,6 +8,7 @@ import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocation;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -34,22 +35,26 @@ final class PermitSource {
     }
 
     PermitGrant getGrant(PodLocation location) {
+        return getGrant(location.shard(), location.rules());
+    }
+
+    PermitGrant getGrant(int shard, OriginRules rules) {
         long nowNanos = clock.getMonotonicNanos();
-        PermitGrant grant = authority.getPermitGrant(location.shard(), nowNanos);
-        int unreadCount = grant.permitCount() == 0 ? 0 : countUnreadRequests(location);
+        PermitGrant grant = authority.getPermitGrant(shard, nowNanos);
+        int unreadCount = grant.permitCount() == 0 ? 0 : countUnreadRequests(shard, rules);
         // Without standby permits, no request would otherwise obtain the response that ends the wait.
         return unreadCount == 0 ? grant : grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
     }
 
-    /** Returns how many requests of a former owner to the pod at {@code location} may still count. */
-    int countUnreadRequests(PodLocation location) {
+    /** Returns how many requests of a former owner to a pod in {@code shard} may still count. */
+    int countUnreadRequests(int shard, OriginRules rules) {
         long nowNanos = clock.getMonotonicNanos();
         if (!authority.hasFormerOwners(nowNanos)) {
             return 0;
         }
-        ServerReads reads = readsByOrigin.get(location.rules().origin());
+        ServerReads reads = readsByOrigin.get(rules.origin());
         long readUntilNanos = reads == null ? nowNanos - MAX_SERVER_PAUSE_NANOS : reads.getReadUntilNanos(nowNanos);
-        return authority.countFormerRequests(location.shard(), readUntilNanos);
+        return authority.countFormerRequests(shard, readUntilNanos);
     }
 
     void recordResponse(PodRequest request) {

@@ -1,13 +1,10 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.RunningClock;
-import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocation;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +12,7 @@ import org.jspecify.annotations.Nullable;
  * names; those that most pods never need are null. Times are on the {@link RunningClock}. Confined to the pod's event loop.
  */
 final class Pod {
-    private static final int INITIAL_BUCKET_COUNT = 8;
-    private static final int HASH_SEED = ThreadLocalRandom.current().nextInt();
-
-    final String key;
+    final long keyHash;
     final PermitLimiter limiter;
 
     /** Written by {@link RequestDispatcher}; present only while requests wait for permits. */
@@ -41,8 +35,13 @@ final class Pod {
     @Nullable
     UndiscoveredOrigin undiscovered;
 
-    /** Written by {@link PodTable}: the location of the latest waiter. */
+    /** Written by {@link PodQueue}: its requests that yield to no others, so that most callers need not read the queue. */
+    int foregroundCount;
+
+    // Written by PodTable: the location of the latest waiter, and the parts of it that timers read.
     PodLocation location;
+    int shard;
+    OriginRules rules;
 
     // Written by DemandMeter.
     int demandSecond;
@@ -73,18 +72,27 @@ final class Pod {
     /** The time before which no open exchange needs a check; reset with the last of them. */
     long nextCheckNanos = Long.MAX_VALUE;
 
-    /** The open requests, chained by their URL's hash. One table for all pods would cost a cache miss per access. */
-    private @Nullable PodRequest[] buckets = new PodRequest[INITIAL_BUCKET_COUNT];
-
-    private int requestCount;
+    /** The key, unless it is that of {@link #location}. */
+    private @Nullable String rootKey;
 
     /** The head of the list of the exchanges that were sent and have not ended. */
     private @Nullable PodExchange firstExchange;
 
-    Pod(String key, PodLocation location, PermitLimiter limiter) {
-        this.key = key;
-        this.location = location;
-        this.limiter = limiter;
+    Pod(long keyHash, int requestRate, @Nullable String rootKey, PodLocation location) {
+        this.keyHash = keyHash;
+        limiter = new PermitLimiter(requestRate);
+        setLocation(rootKey, location);
+    }
+
+    void setLocation(@Nullable String newRootKey, PodLocation newLocation) {
+        rootKey = newRootKey;
+        location = newLocation;
+        shard = newLocation.shard();
+        rules = newLocation.rules();
+    }
+
+    String getKey() {
+        return rootKey == null ? location.podKey() : rootKey;
     }
 
     /** Returns whether dropping this state loses nothing that the limit or a waiter depends on. */
@@ -98,52 +106,7 @@ final class Pod {
 
     /** Returns whether requests wait for permits, and not merely for the pacing of background requests. */
     boolean hasBacklog() {
-        return queue != null && (queue.faultDelayed || queue.hasForegroundRequests());
-    }
-
-    /** Returns an open request for {@code url}; {@link #findNextRequest} gives the others. */
-    @Nullable
-    PodRequest findFirstRequest(DocumentUrl url) {
-        int urlHash = computeHash(url);
-        return findInChain(buckets[getBucketIndex(urlHash)], url, urlHash);
-    }
-
-    @Nullable
-    PodRequest findNextRequest(PodRequest request) {
-        return findInChain(request.nextInBucket, request.url, request.urlHash);
-    }
-
-    void addRequest(PodRequest request) {
-        if (++requestCount > buckets.length) {
-            @Nullable PodRequest[] previousBuckets = buckets;
-            buckets = new PodRequest[4 * previousBuckets.length];
-            for (PodRequest first : previousBuckets) {
-                for (PodRequest moved = first, next; moved != null; moved = next) {
-                    next = moved.nextInBucket;
-                    linkRequest(moved);
-                }
-            }
-        }
-        linkRequest(request);
-    }
-
-    /** Removes {@code request} if it was added. */
-    void removeRequest(PodRequest request) {
-        int index = getBucketIndex(request.urlHash);
-        PodRequest previous = null;
-        for (PodRequest other = buckets[index]; other != null; other = other.nextInBucket) {
-            if (other.equals(request)) {
-                if (previous == null) {
-                    buckets[index] = request.nextInBucket;
-                } else {
-                    previous.nextInBucket = request.nextInBucket;
-                }
-                request.nextInBucket = null;
-                requestCount--;
-                return;
-            }
-            previous = other;
-        }
+        return foregroundCount > 0 || (queue != null && queue.faultDelayed);
     }
 
     void addExchange(PodExchange exchange) {
@@ -188,41 +151,5 @@ final class Pod {
     /** Returns a copy of the queue, in about the order of service. */
     List<PodRequest> listQueuedRequests() {
         return queue == null ? List.of() : queue.listRequests();
-    }
-
-    void prefetchState(Prefetcher prefetcher) {
-        prefetcher.consumeValue(buckets.length + (int) lastResponseNanos + location.shard());
-        limiter.prefetchState(prefetcher);
-    }
-
-    /** The author of links can choose any number of URLs with one {@code hashCode}, which only a small table tolerates. */
-    private int computeHash(DocumentUrl url) {
-        if (buckets.length == INITIAL_BUCKET_COUNT) {
-            return url.text().hashCode();
-        }
-        int hash = HASH_SEED;
-        for (int index = url.pathStart(); index < url.text().length(); index++) {
-            hash = HashCommon.mix(hash ^ url.text().charAt(index));
-        }
-        return hash;
-    }
-
-    private void linkRequest(PodRequest request) {
-        request.urlHash = computeHash(request.url);
-        int index = getBucketIndex(request.urlHash);
-        request.nextInBucket = buckets[index];
-        buckets[index] = request;
-    }
-
-    private int getBucketIndex(int urlHash) {
-        return HashCommon.mix(urlHash) & (buckets.length - 1);
-    }
-
-    private static @Nullable PodRequest findInChain(@Nullable PodRequest first, DocumentUrl url, int urlHash) {
-        PodRequest request = first;
-        while (request != null && (request.urlHash != urlHash || !request.url.equals(url))) {
-            request = request.nextInBucket;
-        }
-        return request;
     }
 }

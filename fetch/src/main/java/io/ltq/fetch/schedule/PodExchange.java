@@ -1,6 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Exchange;
@@ -101,7 +100,7 @@ final class PodExchange implements Exchange {
 
     @Override
     public boolean followsFormerOwner() {
-        return handlers.permits().countUnreadRequests(request.location) > 0;
+        return handlers.permits().countUnreadRequests(request.location.shard(), request.location.rules()) > 0;
     }
 
     @Override
@@ -150,13 +149,6 @@ final class PodExchange implements Exchange {
     @Override
     public void endWrite() {
         handlers.gate().endWrite(this);
-    }
-
-    @Override
-    public void prefetchState(Prefetcher prefetcher) {
-        request.pod.prefetchState(prefetcher);
-        request.prefetchWaiter(prefetcher);
-        handlers.responses().prefetchHints(request.url, prefetcher);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.ltq.fetch.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +38,9 @@ final class PodQueue {
     long nextReviewNanos;
     int overloadLevel;
 
+    private final Pod pod;
+
+    /** Its order is that of the promotions. */
     private final Queue<BackgroundEntry> background = new PriorityQueue<>(4);
 
     /** Created on first use, because most queues hold only background requests. */
@@ -50,6 +52,7 @@ final class PodQueue {
     private long documentTurnEndNanos;
 
     PodQueue(Pod pod) {
+        this.pod = pod;
         foreground = pod.fairQueue;
     }
 
@@ -67,6 +70,8 @@ final class PodQueue {
     /** Adds a request that has been due since {@code dueNanos}, possibly at another owner. */
     void addForegroundRequest(PodRequest request, long dueNanos, long nowNanos) {
         request.background = false;
+        pod.foregroundCount += request.foreground ? 0 : 1;
+        request.foreground = true;
         if (request.isForIssuer()) {
             issuerQueue = issuerQueue == null ? new FairQueue() : issuerQueue;
             issuerQueue.addRequest(request, dueNanos, nowNanos);
@@ -102,7 +107,7 @@ final class PodQueue {
     }
 
     boolean hasForegroundRequests() {
-        return hasIssuerRequests() || hasForegroundDocuments();
+        return pod.foregroundCount > 0;
     }
 
     boolean hasIssuerRequests() {
@@ -145,6 +150,18 @@ final class PodQueue {
 
     /** Removes the request whose turn it is. Requires that {@link #isEmpty} has just returned false. */
     PodRequest removeNext(long nowNanos) {
+        PodRequest request = selectNext(nowNanos);
+        uncountRequest(request);
+        return request;
+    }
+
+    /** Records that {@code request} has left its pod's queue, if it was in it. */
+    static void uncountRequest(PodRequest request) {
+        request.pod.foregroundCount -= request.foreground ? 1 : 0;
+        request.foreground = false;
+    }
+
+    private PodRequest selectNext(long nowNanos) {
         if (hasIssuerRequests() && (nowNanos >= documentTurnEndNanos || !hasForegroundDocuments())) {
             documentTurnEndNanos = nowNanos + SendAuthority.WINDOW_NANOS / 2;
             return requireNonNull(issuerQueue).removeNext(nowNanos);
@@ -163,12 +180,17 @@ final class PodQueue {
         return issuerQueue == null ? requests : interleaveRequests(issuerQueue.listRequests(), requests);
     }
 
-    void prefetchNext(Prefetcher prefetcher) {
+    /** Returns a value for a prefetcher. */
+    int loadState() {
         BackgroundEntry next = background.peek();
-        if (next != null) {
-            prefetcher.consumeValue(next.request().url.text().length());
-            next.request().prefetchWaiter(prefetcher);
-        }
+        return overloadLevel + (next == null ? 0 : (int) next.promotionNanos());
+    }
+
+    /** Returns the first background request, which may have left the queue. */
+    @Nullable
+    PodRequest peekBackgroundUnchecked() {
+        BackgroundEntry next = background.peek();
+        return next == null ? null : next.request();
     }
 
     private static List<PodRequest> interleaveRequests(List<PodRequest> first, List<PodRequest> second) {
@@ -185,7 +207,7 @@ final class PodQueue {
     }
 
     private boolean hasForegroundDocuments() {
-        return foreground != null && !foreground.isEmpty();
+        return pod.foregroundCount > 0 && foreground != null && (issuerQueue == null || !foreground.isEmpty());
     }
 
     private @Nullable BackgroundEntry peekBackground() {

@@ -3,7 +3,6 @@ package io.ltq.fetch.schedule;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.cache.PodResponse;
@@ -36,6 +35,7 @@ final class PodRequest {
 
     final Pod pod;
     final DocumentUrl url;
+    final long urlHash;
     final CredentialScope scope;
     final PodLocator locator;
     final PodLocation location;
@@ -68,8 +68,11 @@ final class PodRequest {
     /** Whether it repeats a recent request of a contended pod, and so gains waiters while it waits. */
     boolean paced;
 
-    /** Whether it yields to all other requests. */
+    /** Written by {@link PodQueue}: whether it yields to all other requests. */
     boolean background;
+
+    /** Written by {@link PodQueue}: whether it counts in {@link Pod#foregroundCount}. */
+    boolean foreground;
 
     /** Written by {@link FairQueue}: its turn among the requests of its rank. */
     long turnNanos;
@@ -78,21 +81,32 @@ final class PodRequest {
     @Nullable
     PodRequest hedgedRequest;
 
-    // Written by Pod.
-    int urlHash;
+    // Written by RequestIndex: the other open requests for this URL.
+    @Nullable
+    PodRequest olderRequest;
 
     @Nullable
-    PodRequest nextInBucket;
+    PodRequest newerRequest;
+
+    /** The index that lists this request; null for a hedge. */
+    private final @Nullable RequestIndex index;
 
     private @Nullable Waiter firstWaiter;
     private int minTimeoutMs = Integer.MAX_VALUE;
 
     /** Creates a request for the document of {@code waiter}; an anonymous one if {@code token} is null. */
-    PodRequest(Pod pod, Waiter waiter, @Nullable AccessToken token, @Nullable PodResponse revalidated) {
+    PodRequest(
+            RequestIndex index,
+            Pod pod,
+            Waiter waiter,
+            @Nullable AccessToken token,
+            @Nullable PodResponse revalidated) {
+        this.index = index;
         this.pod = pod;
         this.token = token;
         this.revalidated = revalidated;
         url = waiter.url;
+        urlHash = waiter.urlHash;
         createdAtNanos = waiter.joinedAtNanos;
         priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;
@@ -117,6 +131,8 @@ final class PodRequest {
         token = hedged.token;
         revalidated = hedged.revalidated;
         url = hedged.url;
+        urlHash = hedged.urlHash;
+        index = null;
         createdAtNanos = hedged.createdAtNanos;
         priority = hedged.priority;
         keepsFresh = hedged.keepsFresh;
@@ -154,7 +170,10 @@ final class PodRequest {
     Waiter endRequest() {
         if (state != State.ENDED) {
             state = State.ENDED;
-            pod.removeRequest(this);
+            PodQueue.uncountRequest(this);
+            if (index != null) {
+                index.removeRequest(this);
+            }
         }
         return detachWaiters();
     }
@@ -191,7 +210,7 @@ final class PodRequest {
     /** Returns the waiter of this request if no other waiter of the pod can receive its response. */
     @Nullable
     Waiter findSoleWaiter() {
-        boolean isSoleRequest = equals(pod.findFirstRequest(url)) && pod.findNextRequest(this) == null;
+        boolean isSoleRequest = index != null && state != State.ENDED && olderRequest == null && newerRequest == null;
         return isSoleRequest && firstWaiter != null && firstWaiter.next == null ? firstWaiter : null;
     }
 
@@ -251,13 +270,10 @@ final class PodRequest {
         return false;
     }
 
-    void prefetchWaiter(Prefetcher prefetcher) {
-        if (firstWaiter != null) {
-            Requester requester = firstWaiter.requester;
-            // The identity hash code is in the object header, the one part of a listener that can be read from here.
-            prefetcher.consumeValue(
-                    requester.context.maxAgeSeconds() + scope.hashCode() + System.identityHashCode(requester.listener));
-        }
+    /** Returns the newest waiter. */
+    @Nullable
+    Waiter peekWaiter() {
+        return firstWaiter;
     }
 
     private @Nullable Waiter detachWaiters() {

@@ -1,7 +1,6 @@
 package io.ltq.fetch.schedule;
 
 import io.ltq.api.Reason;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -12,9 +11,11 @@ import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
+import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ public final class PodScheduler {
     private final ResponseCache cache;
     private final TimingWheel wheel = new TimingWheel();
     private final DemandMeter demand = new DemandMeter();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final StatePrefetcher prefetcher;
     private final List<Pod> duePods = new ArrayList<>();
     private final PodTable pods;
     private final PermitSource permits;
@@ -68,15 +69,11 @@ public final class PodScheduler {
         permits = new PermitSource(authority, clock);
         outcomes = new WaiterOutcomes(host, clock, counters);
         refresher = new CacheRefresher(host, clock, counters, demand);
+        UrlHistory history = new UrlHistory(clock, cacheBudget.getCacheCount());
+        RequestIndex requests = new RequestIndex();
+        prefetcher = new StatePrefetcher(pods, requests, cache, history);
         coalescer = new RequestCoalescer(
-                clock,
-                counters,
-                demand,
-                outcomes,
-                refresher,
-                cache,
-                cacheBudget.getCacheCount(),
-                selectiveCachingDemand);
+                clock, counters, demand, outcomes, refresher, cache, history, requests, selectiveCachingDemand);
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);
         pauses = new PauseKeeper(clock, wheel, outcomes, sharedPauses, sharedRoots);
         stragglers = new StragglerMonitor(clock, counters, wheel, outcomes, hedgeDelay);
@@ -90,35 +87,14 @@ public final class PodScheduler {
         dispatcher = new RequestDispatcher(host, authority, clock, wheel, outcomes, handlers);
     }
 
-    /**
-     * Loads what {@link #submitWaiter} reads for {@code waiters}, so that the cache misses overlap. The shorter a loop, the
-     * more of them are in flight. See journal/owner-cost.md.
-     */
+    /** Loads what {@link #submitWaiter} reads for {@code waiters}. */
     public void prefetchWaiters(List<Waiter> waiters) {
-        for (Waiter waiter : waiters) {
-            prefetcher.consumeValue(
-                    waiter.url.text().length() + waiter.location.podKey().length());
-        }
-        for (Waiter waiter : waiters) {
-            prefetcher.consumeValue(waiter.requester.context.fetchTimeoutMs() + waiter.scope.hashCode());
-        }
-        for (Waiter waiter : waiters) {
-            coalescer.prefetchHistory(waiter.url, prefetcher);
-        }
-        for (Waiter waiter : waiters) {
-            coalescer.prefetchStored(waiter.url, prefetcher);
-        }
-        for (Waiter waiter : waiters) {
-            Pod pod = pods.findPod(waiter.location.podKey());
-            if (pod != null) {
-                pod.prefetchState(prefetcher);
-            }
-        }
-        for (Waiter waiter : waiters) {
-            if (waiter.credential != null && waiter.credential.bearerToken() != null) {
-                waiter.credential.bearerToken().prefetchValue(prefetcher);
-            }
-        }
+        prefetcher.prefetchAdmissions(waiters);
+    }
+
+    /** Loads what the responses to {@code exchanges}, which this scheduler has sent, read. */
+    public void prefetchResponses(List<Exchange> exchanges) {
+        prefetcher.prefetchResponses(exchanges);
     }
 
     public void submitWaiter(Waiter waiter) {
@@ -155,8 +131,12 @@ public final class PodScheduler {
     public void runTimers() {
         while (wheel.pollDuePods(clock.getNanos(), duePods)) {
             try {
-                prefetchDuePods();
-                duePods.forEach(this::servicePod);
+                for (int start = 0; start < duePods.size(); start += StatePrefetcher.MAX_BATCH_SIZE) {
+                    List<Pod> batch =
+                            duePods.subList(start, Math.min(duePods.size(), start + StatePrefetcher.MAX_BATCH_SIZE));
+                    prefetcher.prefetchTimers(batch);
+                    batch.forEach(this::servicePod);
+                }
             } finally {
                 duePods.clear();
             }
@@ -184,10 +164,9 @@ public final class PodScheduler {
 
     private void admitWaiter(Waiter waiter, @Nullable AccessToken token) {
         Pod pod = waiter.location.matchedPattern()
-                ? pods.getOrCreatePod(waiter.location.podKey(), waiter.location)
+                ? pods.getOrCreatePod(waiter.location)
                 : discovery.getOrCreatePod(waiter.url, waiter.location);
-        // The waiter's own location and pod key thus die young.
-        waiter.location = pod.location;
+
         waiter.joinedAtNanos = clock.getMonotonicNanos();
         demand.recordDemand(pod);
         dispatcher.recordDemand(pod, waiter);
@@ -215,17 +194,6 @@ public final class PodScheduler {
             dispatcher.requeueRequest(joined, waiter);
         } else if (waiter.getTimeoutNanos() == joined.getMinTimeoutNanos()) {
             pod.listExchanges().forEach(stragglers::scheduleCheck);
-        }
-    }
-
-    private void prefetchDuePods() {
-        for (Pod pod : duePods) {
-            pod.prefetchState(prefetcher);
-        }
-        for (Pod pod : duePods) {
-            if (pod.queue != null) {
-                pod.queue.prefetchNext(prefetcher);
-            }
         }
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.PredicateSet;
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -18,7 +17,6 @@ import io.ltq.fetch.cache.UrlHistory.Visibility;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.Body;
-import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.PodRequest.State;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +36,7 @@ final class RequestCoalescer {
     private final CacheRefresher refresher;
     private final ResponseCache cache;
     private final UrlHistory history;
+    private final RequestIndex requests;
     private final int selectiveCachingDemand;
 
     RequestCoalescer(
@@ -47,7 +46,8 @@ final class RequestCoalescer {
             WaiterOutcomes outcomes,
             CacheRefresher refresher,
             ResponseCache cache,
-            int loopCount,
+            UrlHistory history,
+            RequestIndex requests,
             int selectiveCachingDemand) {
         this.clock = clock;
         this.counters = counters;
@@ -55,16 +55,9 @@ final class RequestCoalescer {
         this.outcomes = outcomes;
         this.refresher = refresher;
         this.cache = cache;
-        history = new UrlHistory(clock, loopCount);
+        this.history = history;
+        this.requests = requests;
         this.selectiveCachingDemand = selectiveCachingDemand;
-    }
-
-    void prefetchHistory(DocumentUrl url, Prefetcher prefetcher) {
-        history.prefetchSlot(url, prefetcher);
-    }
-
-    void prefetchStored(DocumentUrl url, Prefetcher prefetcher) {
-        cache.prefetchSlot(url, prefetcher);
     }
 
     /** Completes {@code waiter} with a stored response if there is one that may serve it, and returns whether there is. */
@@ -82,7 +75,9 @@ final class RequestCoalescer {
             return true;
         }
         int requestCount = 0;
-        for (PodRequest open = pod.findFirstRequest(waiter.url); open != null; open = pod.findNextRequest(open)) {
+        for (PodRequest open = requests.findFirstRequest(pod, waiter.url, waiter.urlHash);
+                open != null;
+                open = RequestIndex.findNextRequest(open)) {
             if (open.scope.equals(waiter.scope) && !waiter.acceptsAnonymousCopy && canJoin(open, waiter)) {
                 return false;
             }
@@ -129,7 +124,7 @@ final class RequestCoalescer {
         boolean revalidates = stored != null
                 && stored.canRevalidate(waiter.requester.context, clock.getMonotonicNanos())
                 && stored.findValidator() != null;
-        PodRequest request = new PodRequest(pod, waiter, token, revalidates ? stored : null);
+        PodRequest request = new PodRequest(requests, pod, waiter, token, revalidates ? stored : null);
         request.replacesStored = stored != null;
         if (request.isForIssuer()) {
             request.shared = request.isForListedIssuer();
@@ -137,7 +132,7 @@ final class RequestCoalescer {
             classifyAnonymousRequest(request);
         }
         request.addWaiter(waiter);
-        pod.addRequest(request);
+        requests.addRequest(request);
         return request;
     }
 
@@ -165,10 +160,10 @@ final class RequestCoalescer {
             }
         }
         Pod pod = request.pod;
-        for (PodRequest other = conclusive ? pod.findFirstRequest(request.url) : null, next;
+        for (PodRequest other = conclusive ? requests.findFirstRequest(pod, request.url, request.urlHash) : null, next;
                 other != null;
                 other = next) {
-            next = pod.findNextRequest(other);
+            next = RequestIndex.findNextRequest(other);
             other.removeWaiters(waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
         }
     }
@@ -227,7 +222,9 @@ final class RequestCoalescer {
     /** Prefers the request that was sent first, because its response comes first. */
     private @Nullable PodRequest findJoinable(Pod pod, Waiter waiter, CredentialScope scope) {
         PodRequest best = null;
-        for (PodRequest open = pod.findFirstRequest(waiter.url); open != null; open = pod.findNextRequest(open)) {
+        for (PodRequest open = requests.findFirstRequest(pod, waiter.url, waiter.urlHash);
+                open != null;
+                open = RequestIndex.findNextRequest(open)) {
             if (open.scope.equals(scope) && canJoin(open, waiter) && (best == null || wasSentBefore(open, best))) {
                 best = open;
             }
@@ -249,9 +246,9 @@ final class RequestCoalescer {
 
     private void classifyAnonymousRequest(PodRequest request) {
         Pod pod = request.pod;
-        PodRequest first = pod.findFirstRequest(request.url);
+        PodRequest first = requests.findFirstRequest(pod, request.url, request.urlHash);
         boolean repeated = history.getResponseAgeMillis(request.url) < UrlHistory.REPETITION_WINDOW_MS;
-        for (PodRequest other = first; other != null; other = pod.findNextRequest(other)) {
+        for (PodRequest other = first; other != null; other = RequestIndex.findNextRequest(other)) {
             if (other.scope.isAnonymous()) {
                 repeated = true;
                 recordContention(pod);

@@ -128,7 +128,7 @@ final class RequestDispatcher {
         setFaultDelayed(queue, awaitsResponse || isChangingOwner(grant));
         if (!queue.faultDelayed) {
             shedder.skipIfUnavailable(pod);
-        } else if (permitCount == 0 && authority.isOwnedElsewhere(pod.location.shard())) {
+        } else if (permitCount == 0 && authority.isOwnedElsewhere(pod.shard)) {
             for (PodRequest request : queue.listRequests()) {
                 request.removeWaiters(waiter -> waiter.requester.returnListener != null, outcomes::returnWaiter);
             }
@@ -205,6 +205,6 @@ final class RequestDispatcher {
     }
 
     private PermitGrant getGrant(Pod pod) {
-        return handlers.permits().getGrant(pod.location);
+        return handlers.permits().getGrant(pod.shard, pod.rules);
     }
 }

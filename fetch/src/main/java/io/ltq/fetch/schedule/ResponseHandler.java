@@ -1,6 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -11,7 +10,6 @@ import io.ltq.fetch.cache.ResponseInterpreter.SentRequest;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.ResponseHead;
-import io.ltq.fetch.pod.DocumentUrl;
 
 /** Turns the end of an exchange into a retry or a published response. Confined to the scheduler's event loop. */
 final class ResponseHandler {
@@ -33,10 +31,6 @@ final class ResponseHandler {
         this.discovery = discovery;
         this.coalescer = coalescer;
         this.outcomes = outcomes;
-    }
-
-    void prefetchHints(DocumentUrl url, Prefetcher prefetcher) {
-        coalescer.prefetchHistory(url, prefetcher);
     }
 
     /** Returns whether the body is needed. If not, the request has ended. */

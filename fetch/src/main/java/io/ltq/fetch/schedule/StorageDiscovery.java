@@ -107,7 +107,7 @@ final class StorageDiscovery {
     }
 
     private Pod getOrCreateOriginPod(PodLocation location) {
-        Pod pod = pods.getOrCreatePod(location.podKey(), location);
+        Pod pod = pods.getOrCreatePod(location);
         if (pod.undiscovered == null) {
             pod.undiscovered = new UndiscoveredOrigin();
         }

@@ -16,6 +16,7 @@ import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.KeyedHash;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,10 @@ public final class Waiter {
     final Requester requester;
     final int requestId;
     final DocumentUrl url;
+
+    /** The key of {@link #url} in the {@link RequestIndex}. */
+    final long urlHash;
+
     final FetchPriority priority;
     PodLocator locator;
     PodLocation location;
@@ -80,6 +85,7 @@ public final class Waiter {
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
+        urlHash = KeyedHash.hashPrefix(url.text(), url.text().length(), false) + url.hashCode();
         requiresCredential = TokenGrant.isRequestedBy(url);
         locatePod(locator);
     }

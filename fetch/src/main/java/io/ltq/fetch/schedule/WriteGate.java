@@ -96,8 +96,7 @@ final class WriteGate {
         pod.limiter.recordArrival(arrivalNanos);
         if (pod.queue != null) {
             wheel.schedulePod(
-                    pod,
-                    pod.queue.hasForegroundRequests() ? arrivalNanos : Math.max(arrivalNanos, pod.nextBackgroundNanos));
+                    pod, pod.foregroundCount > 0 ? arrivalNanos : Math.max(arrivalNanos, pod.nextBackgroundNanos));
         }
         if (exchange.undiscoveredArrival != null) {
             exchange.undiscoveredArrival.recordArrival(arrivalNanos);

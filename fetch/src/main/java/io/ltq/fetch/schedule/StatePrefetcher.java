@@ -1,0 +1,184 @@
+package io.ltq.fetch.schedule;
+
+import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.cache.ResponseCache;
+import io.ltq.fetch.cache.UrlHistory;
+import io.ltq.fetch.credential.Credential;
+import io.ltq.fetch.http.Exchange;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the state of a batch into the processor's cache before the scheduler handles its elements one by one. A request
+ * waits for its pod for so long that all its state has left that cache, and one miss costs as much as a thousand
+ * instructions. Each loop below follows one level of references for the whole batch, so that its misses overlap; the
+ * shorter a loop, the more of them do. See journal/data-plane.md.
+ *
+ * <p>It changes no state, so an omission costs only time. Confined to the scheduler's event loop.
+ */
+final class StatePrefetcher {
+    /** A batch's state, about 1 KB per element, must stay in the second-level cache until it is used. */
+    static final int MAX_BATCH_SIZE = 128;
+
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final PodTable podTable;
+    private final RequestIndex requestIndex;
+    private final ResponseCache cache;
+    private final UrlHistory history;
+
+    private final Pod[] pods = new Pod[MAX_BATCH_SIZE];
+    private final PodRequest[] requests = new PodRequest[MAX_BATCH_SIZE];
+    private final Waiter[] waiters = new Waiter[MAX_BATCH_SIZE];
+    private int podCount;
+    private int requestCount;
+    private int waiterCount;
+
+    StatePrefetcher(PodTable podTable, RequestIndex requestIndex, ResponseCache cache, UrlHistory history) {
+        this.podTable = podTable;
+        this.requestIndex = requestIndex;
+        this.cache = cache;
+        this.history = history;
+    }
+
+    /** Loads what the admission of {@code batch} reads. */
+    void prefetchAdmissions(List<Waiter> batch) {
+        for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
+            addWaiter(batch.get(index));
+        }
+        loadWaiters();
+        int sum = 0;
+        for (int index = 0; index < waiterCount; index++) {
+            Waiter waiter = waiters[index];
+            sum += podTable.loadSlot(waiter.location.keyHash()) + requestIndex.loadSlot(waiter.urlHash);
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            int hashCode = waiters[index].url.hashCode();
+            sum += history.loadSlot(hashCode) + cache.loadSlot(hashCode);
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            addPod(podTable.findPod(waiters[index].location.keyHash()));
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            sum += cache.loadEntry(waiters[index].url.hashCode());
+        }
+        loadPods();
+        for (int index = 0; index < waiterCount; index++) {
+            cache.prefetchContent(waiters[index].url.hashCode(), prefetcher);
+        }
+        endBatch(sum);
+    }
+
+    /** Loads what the timers of {@code batch} read, and the background request that each pod sends next. */
+    void prefetchTimers(List<Pod> batch) {
+        for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
+            addPod(batch.get(index));
+        }
+        loadPods();
+        int sum = 0;
+        for (int index = 0; index < podCount; index++) {
+            PodQueue queue = pods[index].queue;
+            if (queue == null) {
+                sum += podTable.loadSlot(pods[index].keyHash);
+            } else {
+                addRequest(queue.peekBackgroundUnchecked());
+            }
+        }
+        loadRequests();
+        endBatch(sum);
+    }
+
+    /** Loads what the responses to {@code batch} read. */
+    void prefetchResponses(List<Exchange> batch) {
+        for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
+            addRequest(((PodExchange) batch.get(index)).request);
+        }
+        loadRequests();
+        int sum = 0;
+        for (int index = 0; index < requestCount; index++) {
+            PodRequest request = requests[index];
+            addPod(request.pod);
+            sum += requestIndex.loadSlot(request.urlHash) + history.loadSlot(request.url.hashCode());
+        }
+        loadPods();
+        endBatch(sum);
+    }
+
+    private void addPod(@Nullable Pod pod) {
+        if (pod != null) {
+            pods[podCount++] = pod;
+        }
+    }
+
+    private void addRequest(@Nullable PodRequest request) {
+        if (request != null) {
+            requests[requestCount++] = request;
+        }
+    }
+
+    private void addWaiter(@Nullable Waiter waiter) {
+        if (waiter != null) {
+            waiters[waiterCount++] = waiter;
+        }
+    }
+
+    private void loadPods() {
+        int sum = 0;
+        for (int index = 0; index < podCount; index++) {
+            Pod pod = pods[index];
+            sum += (int) (pod.keyHash + pod.nextCheckNanos) + pod.shard + pod.limiter.loadState();
+        }
+        for (int index = 0; index < podCount; index++) {
+            PodQueue queue = pods[index].queue;
+            sum += queue == null ? 0 : queue.loadState();
+        }
+        prefetcher.consumeValue(sum);
+    }
+
+    private void loadRequests() {
+        int sum = 0;
+        for (int index = 0; index < requestCount; index++) {
+            PodRequest request = requests[index];
+            sum += (int) request.urlHash + (request.background ? 1 : 0);
+            addWaiter(request.peekWaiter());
+        }
+        prefetcher.consumeValue(sum);
+        loadWaiters();
+    }
+
+    private void loadWaiters() {
+        int sum = 0;
+        for (int index = 0; index < waiterCount; index++) {
+            Waiter waiter = waiters[index];
+            sum += waiter.requestId + waiter.location.shard() + waiter.url.pathStart();
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            String text = waiters[index].url.text();
+            sum += text.charAt(0) + text.charAt(text.length() - 1);
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            Requester requester = waiters[index].requester;
+            sum += requester.context.fetchTimeoutMs() + (int) requester.id + (requester.isClosed() ? 1 : 0);
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            Credential credential = waiters[index].credential;
+            if (credential != null) {
+                sum += credential.scope().hashCode()
+                        + (credential.bearerToken() == null
+                                ? 0
+                                : (int) credential.bearerToken().getExpiryMillis());
+            }
+        }
+        prefetcher.consumeValue(sum);
+    }
+
+    private void endBatch(int sum) {
+        prefetcher.consumeValue(sum);
+        Arrays.fill(pods, 0, podCount, null);
+        Arrays.fill(requests, 0, requestCount, null);
+        Arrays.fill(waiters, 0, waiterCount, null);
+        podCount = 0;
+        requestCount = 0;
+        waiterCount = 0;
+    }
+}
