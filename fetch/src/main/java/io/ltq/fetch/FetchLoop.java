@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.MIN_TICK_NANOS;
 import static io.ltq.fetch.FetchTimes.TICK_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Connector;
@@ -12,6 +13,7 @@ import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.PodHttpClient;
 import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.PodScheduler;
+import io.ltq.fetch.schedule.Requester;
 import io.ltq.fetch.schedule.SchedulerHost;
 import io.ltq.fetch.schedule.Waiter;
 import io.netty.channel.EventLoop;
@@ -51,6 +53,7 @@ final class FetchLoop implements SchedulerHost {
     private final long maxFlushIntervalNanos;
     private final int minBatchingDemand;
     private final OriginSpreader spreader;
+    private final ResultOutbox outbox;
     private final WaiterInbox foregroundInbox;
     private final WaiterInbox backgroundInbox;
     private final AtomicBoolean workScheduled = new AtomicBoolean();
@@ -94,6 +97,7 @@ final class FetchLoop implements SchedulerHost {
         clock = new RunningClock(shared.timeSource());
         lastTickNanos = clock.getMonotonicNanos();
         nextTickNanos = lastTickNanos;
+        outbox = new ResultOutbox(eventLoop);
         foregroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
         backgroundInbox = new WaiterInbox(clock, shared.timeSource(), this::acceptWaiters);
 
@@ -107,7 +111,7 @@ final class FetchLoop implements SchedulerHost {
                 counters,
                 shared.config().hedgeDelay(),
                 thresholds.selectiveCaching());
-        client = new PodHttpClient(connector, clock, counters, this::scheduleWork, scheduler::prefetchResponses);
+        client = new PodHttpClient(connector, clock, counters, this::scheduleWork, scheduler.getExchangePrefetcher());
     }
 
     /** Thread-safe. */
@@ -181,6 +185,11 @@ final class FetchLoop implements SchedulerHost {
         submitWaiters(List.of(waiter));
     }
 
+    @Override
+    public void postResult(Requester requester, int requestId, FetchResult result, boolean isUrgent) {
+        outbox.addResult(requester, requestId, result, isUrgent);
+    }
+
     private void scheduleWork() {
         if (workScheduled.get() || workScheduled.getAndSet(true) || eventLoop.isShuttingDown()) {
             return;
@@ -240,6 +249,7 @@ final class FetchLoop implements SchedulerHost {
         long backgroundDeadlineNanos = nextTickNanos + TICK_NANOS;
         long minBackgroundNanos = (long) (MIN_BACKGROUND_SHARE * Math.min(nowNanos - lastTickNanos, MAX_TICK_NANOS));
         long periodNanos = choosePeriodNanos();
+        PacedEventLoop.setPollInterval(eventLoop, batching ? Math.min(periodNanos, TICK_NANOS) : 0);
         lastTickNanos = nowNanos;
         nextTickNanos = nowNanos + periodNanos - Math.floorMod(nowNanos, periodNanos);
         eventLoop.schedule(tickTask, nextTickNanos - nowNanos, NANOSECONDS);

@@ -1,7 +1,7 @@
 package io.ltq.fetch;
 
 import io.ltq.fetch.pod.PodLocation;
-import java.util.Set;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,8 @@ final class LoopRoutes {
     private final int loopCount;
     private final boolean routesByOrigin;
 
-    /** By the index of a spread origin, the keys of the pods that are still on its own loop. */
-    private final AtomicReferenceArray<@Nullable Set<String>> retainedPodsByOrigin;
+    /** By the index of a spread origin, the key hashes of the pods that are still on its own loop. */
+    private final AtomicReferenceArray<@Nullable LongSet> retainedPodsByOrigin;
 
     LoopRoutes(int loopCount, int namedOriginCount) {
         this.loopCount = loopCount;
@@ -27,10 +27,8 @@ final class LoopRoutes {
 
     int getLoopIndex(PodLocation location) {
         if (routesByOrigin && location.originIndex() >= 0) {
-            Set<String> retainedPods = retainedPodsByOrigin.get(location.originIndex());
-            if (retainedPods == null
-                    || !location.matchedPattern()
-                    || (!retainedPods.isEmpty() && retainedPods.contains(location.podKey()))) {
+            LongSet retainedPods = retainedPodsByOrigin.get(location.originIndex());
+            if (retainedPods == null || !location.matchedPattern() || retainedPods.contains(location.keyHash())) {
                 return location.originIndex() % loopCount;
             }
         }
@@ -45,8 +43,8 @@ final class LoopRoutes {
                 && retainedPodsByOrigin.get(location.originIndex()) == null;
     }
 
-    /** Hashes the pods of an origin, except for as long as they are in the concurrent set {@code retainedPods}. */
-    void spreadOrigin(int originIndex, Set<String> retainedPods) {
+    /** Hashes the pods of an origin, except for {@code retainedPods}, which must not be modified. A later call may retain fewer. */
+    void spreadOrigin(int originIndex, LongSet retainedPods) {
         retainedPodsByOrigin.set(originIndex, retainedPods);
     }
 }

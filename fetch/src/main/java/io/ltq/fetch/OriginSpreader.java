@@ -4,11 +4,12 @@ import static java.util.Comparator.comparingInt;
 
 import io.ltq.fetch.pod.PodLocation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,17 @@ final class OriginSpreader {
 
     private final Int2ObjectOpenHashMap<OriginDemand> demandByOrigin = new Int2ObjectOpenHashMap<>();
 
-    /** The sets that this loop has passed to {@link LoopRoutes#spreadOrigin}, while they are not empty. */
-    private final List<Set<String>> retainedPodSets = new ArrayList<>();
+    /** The pods of a spread origin that are still on this loop. */
+    private record RetainedPods(LoopRoutes routes, int originIndex, Set<String> keys) {
+        /** Releases the pods that are not among {@code podKeys}, and returns whether any remain. */
+        boolean retainPods(Set<String> podKeys) {
+            keys.retainAll(podKeys);
+            routes.spreadOrigin(originIndex, LongOpenHashSet.toSet(keys.stream().mapToLong(PodLocation::hashKey)));
+            return !keys.isEmpty();
+        }
+    }
+
+    private final List<RetainedPods> retainedPods = new ArrayList<>();
 
     /** The routes under which {@link #demandByOrigin} was counted. */
     private @Nullable LoopRoutes routes;
@@ -74,20 +84,19 @@ final class OriginSpreader {
 
     /** Spreads an origin if the loop was overloaded in the last two seconds. {@code podKeys} are the loop's pods. */
     void endSecond(double meanDemandPerSecond, Set<String> podKeys) {
-        retainedPodSets.forEach(retained -> retained.retainAll(podKeys));
-        retainedPodSets.removeIf(Set::isEmpty);
+
         boolean isOverloaded = demandCount >= Math.max(minDemand, MAX_DEMAND_TO_MEAN * meanDemandPerSecond);
         if (isOverloaded && wasOverloaded && routes != null && !demandByOrigin.isEmpty()) {
             PodLocation busiest =
                     Collections.max(demandByOrigin.values(), comparingInt(demand -> demand.count)).location;
-            Set<String> retained = ConcurrentHashMap.newKeySet();
+            Set<String> retained = new HashSet<>();
             podKeys.stream()
                     .filter(key -> key.startsWith(busiest.rules().origin()))
                     .forEach(retained::add);
-            retainedPodSets.add(retained);
-            routes.spreadOrigin(busiest.originIndex(), retained);
+            retainedPods.add(new RetainedPods(routes, busiest.originIndex(), retained));
             isOverloaded = false;
         }
+        retainedPods.removeIf(retained -> !retained.retainPods(podKeys));
         wasOverloaded = isOverloaded;
         demandPerSecond = demandCount;
         demandCount = 0;

@@ -2,6 +2,8 @@ package io.ltq.fetch;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -17,6 +19,7 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 
 /** Selects Netty's transport for the whole process: epoll where its native library loads, else NIO. */
 public final class Transports {
@@ -43,7 +46,12 @@ public final class Transports {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+                return new PacedEventLoop(this, executor, handlerFactory);
+            }
+        };
     }
 
     /** Returns the factory of the sockets that {@code eventLoops} can serve. */

@@ -1,6 +1,7 @@
 package io.ltq.fetch;
 
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.http.ExchangePrefetcher;
 import io.ltq.fetch.schedule.Waiter;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,7 @@ import java.util.function.Consumer;
  * Confined to that loop, except where a method says otherwise.
  */
 final class WaiterInbox {
-    /** Large enough to overlap cache misses, and small enough to stay in the second-level cache. */
-    private static final int BATCH_SIZE = 128;
+    private static final int BATCH_SIZE = ExchangePrefetcher.MAX_BATCH_SIZE;
 
     private record Submission(List<Waiter> waiters, long submittedAtNanos) {}
 

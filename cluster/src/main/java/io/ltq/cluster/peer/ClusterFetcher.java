@@ -46,7 +46,7 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
         announcedBodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8, context.time());
         this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time()::getNanos);
         this.largeBodies = BodyDownloader.createCache(config.maxCacheBytes());
-        this.router = new RequestRouter(context, this::findSender, config.maxCacheBytes());
+        this.router = new RequestRouter(context, this::findSender, eventLoops, config.maxCacheBytes());
         this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
     }
 
@@ -78,7 +78,13 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     @Override
     public FetchSession openSession(FetchContext fetchContext, FetchListener listener) {
         ClusterSession session = new ClusterSession(
-                nextSessionId.getAndIncrement(), fetchContext, listener, router, localFetcher, context.time());
+                nextSessionId.getAndIncrement(),
+                fetchContext,
+                listener,
+                router,
+                router.selectDispatcher(),
+                localFetcher,
+                context.time());
         router.addSession(session);
         return session;
     }

@@ -1,6 +1,8 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.api.PodCredential;
+import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -9,8 +11,12 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.IntervalUnion;
 import io.ltq.engine.spi.LinkHint;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.BatchedListener;
 import io.ltq.fetch.FetchTimes;
+import io.netty.util.concurrent.EventExecutor;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,9 +28,17 @@ final class ClusterSession implements FetchSession {
     /** The holder id of the local fetcher. Those of connections are positive. */
     private static final int LOCAL_HOLDER = -1;
 
+    private record NewRequest(
+            int id,
+            String url,
+            int urlHash,
+            FetchPriority priority,
+            @Nullable LinkHint hint) {}
+
     private final long id;
     private final FetchListener listener;
     private final RequestRouter router;
+    private final BatchDispatcher dispatcher;
     private final TimeSource time;
     private final IntervalUnion faultDelay = new IntervalUnion();
     private final AtomicLong networkDelayNanos = new AtomicLong();
@@ -35,7 +49,8 @@ final class ClusterSession implements FetchSession {
     private final Map<Integer, RequestSender> sendersByHolderId = new ConcurrentHashMap<>();
 
     // Used only by the query's thread.
-    private final RequestBatch batch;
+    private final List<NewRequest> newRequests = new ArrayList<>();
+    private final Prefetcher prefetcher = new Prefetcher();
     private @Nullable LinkHint nextHint;
 
     private volatile FetchContext context;
@@ -52,6 +67,7 @@ final class ClusterSession implements FetchSession {
             FetchContext context,
             FetchListener listener,
             RequestRouter router,
+            BatchDispatcher dispatcher,
             LocalFetcher localFetcher,
             TimeSource time) {
         this.context = context;
@@ -60,8 +76,8 @@ final class ClusterSession implements FetchSession {
         this.router = router;
         this.time = time;
         this.deferredRequests = new DeferredRequests(time);
-        this.batch = new RequestBatch(this, router);
-        this.localSession = localFetcher.openSession(context, this::onLocalResult, this::onLocalReturn);
+        this.dispatcher = dispatcher;
+        this.localSession = localFetcher.openSession(context, new LocalListener(), this::onLocalReturn);
     }
 
     @Override
@@ -71,25 +87,30 @@ final class ClusterSession implements FetchSession {
 
     @Override
     public void requestDocument(int requestId, String url, FetchPriority priority) {
-        LinkHint hint = nextHint;
+        newRequests.add(new NewRequest(requestId, url, url.hashCode(), priority, nextHint));
         nextHint = null;
-        FetchResult cached = router.findHotDocument(url, context);
-        if (cached != null) {
-            listener.onResult(requestId, cached);
-            return;
-        }
-        int slot = requests.addRequest(requestId, url, priority);
-        if (!followedLinks.claimLink(url, slot)) {
-            if (hint != null) {
-                hintsBySlot.put(slot, hint);
-            }
-            batch.addRequest(slot, url, priority);
-        }
     }
 
     @Override
     public void flushRequests() {
-        batch.sendRequests();
+        if (newRequests.isEmpty()) {
+            return;
+        }
+        // A listener that gets a cached result may request more.
+        NewRequest[] flushed = newRequests.toArray(NewRequest[]::new);
+        newRequests.clear();
+        HotDocumentCache hotDocuments = router.getHotDocuments();
+        PredicateSet predicates = context.predicates();
+        int sum = 0;
+        for (NewRequest request : flushed) {
+            sum += hotDocuments.loadSlot(request.urlHash(), predicates);
+        }
+        prefetcher.consumeValue(sum);
+        RequestBatch batch = new RequestBatch(this, flushed.length);
+        for (NewRequest request : flushed) {
+            addRequest(request, batch);
+        }
+        dispatcher.dispatchBatch(batch);
     }
 
     @Override
@@ -226,22 +247,51 @@ final class ClusterSession implements FetchSession {
         DeferredRequests.Batch deferred = deferredRequests.takeRequests();
         if (deferred != null) {
             recordFaultDelay(deferred.waitNanos());
-            RequestBatch retries = new RequestBatch(this, router);
+            RequestBatch retries = new RequestBatch(this, deferred.slots().size());
             deferred.slots()
-                    .forEach(slot -> retries.addRequest(slot, requests.getUrl(slot), requests.getPriority(slot)));
-            retries.sendRequests();
+                    .forEach(slot -> retries.addRequest(
+                            slot, router.getShard(requests.getUrl(slot)), requests.getPriority(slot)));
+            dispatcher.dispatchBatch(retries);
         }
     }
 
-    private void onLocalResult(int slot, FetchResult result) {
-        if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
-            deliverResult(slot, result);
+    private void addRequest(NewRequest request, RequestBatch batch) {
+        FetchResult cached = router.findHotDocument(request.url(), context);
+        if (cached != null) {
+            listener.onResult(request.id(), cached);
+            return;
+        }
+        int slot = requests.addRequest(request.id(), request.url(), request.priority());
+        if (!followedLinks.claimLink(request.url(), slot)) {
+            if (request.hint() != null) {
+                hintsBySlot.put(slot, request.hint());
+            }
+            batch.addRequest(slot, router.getShard(request.url()), request.priority());
         }
     }
 
     private void onLocalReturn(int slot) {
         if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
             router.retryRequest(this, slot);
+        }
+    }
+
+    private final class LocalListener implements BatchedListener {
+        @Override
+        public @Nullable EventExecutor getEventLoop() {
+            return null;
+        }
+
+        @Override
+        public int loadState(int slot) {
+            return requests.loadSlot(slot);
+        }
+
+        @Override
+        public void onResult(int slot, FetchResult result) {
+            if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
+                deliverResult(slot, result);
+            }
         }
     }
 }

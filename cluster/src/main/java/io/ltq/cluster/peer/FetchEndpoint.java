@@ -41,6 +41,7 @@ record FetchEndpoint(
     @Override
     public void onBatchEnd() {
         server.flushSessions();
+        sender.deliverResults();
         sender.sendQueuedRequests();
     }
 

@@ -48,6 +48,11 @@ final class HotDocumentCache {
         this.maxBytes = Math.min(MAX_BYTES, maxBytes);
     }
 
+    /** Reads what {@link #findDocument} reads first, and returns a value for a prefetcher. */
+    int loadSlot(int urlHash, @Nullable PredicateSet predicates) {
+        return entryFingerprints[toSlot(computeHash(urlHash, predicates))];
+    }
+
     /** Returns a cached document, which the caller must check with {@link #isFresh}. */
     @Nullable
     Fetched findDocument(String url, @Nullable PredicateSet predicates) {

@@ -7,8 +7,10 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
-import it.unimi.dsi.fastutil.ints.IntList;
+import io.netty.channel.EventLoopGroup;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,18 +37,21 @@ final class RequestRouter {
 
     private final TransportContext context;
     private final Membership membership;
-    private final SenderLookup senders;
+
     private final long maxCacheBytes;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
     private final AtomicInteger lastHolderId = new AtomicInteger();
+    private final List<BatchDispatcher> dispatchers = new ArrayList<>();
+    private final AtomicInteger sessionCount = new AtomicInteger();
     private volatile PolicyState policyState;
 
-    RequestRouter(TransportContext context, SenderLookup senders, long maxCacheBytes) {
+    RequestRouter(TransportContext context, SenderLookup senders, EventLoopGroup eventLoops, long maxCacheBytes) {
         this.context = context;
         this.membership = context.membership();
-        this.senders = senders;
+
         this.maxCacheBytes = maxCacheBytes;
         this.policyState = new PolicyState(membership.getPolicy(), maxCacheBytes);
+        eventLoops.forEach(loop -> dispatchers.add(new BatchDispatcher(loop, membership, senders)));
     }
 
     /** Returns a positive id that no other sender of this node has. */
@@ -75,26 +80,13 @@ final class RequestRouter {
         return policyState.locator().getShard(url);
     }
 
-    /** Returns the owner for a request of {@code url}, which it counts; null without members. */
-    @Nullable
-    Member findOwner(String url) {
-        int shard = getShard(url);
-        membership.countRequest(shard);
-        return membership.getOwner(shard);
+    /** Returns the dispatcher of the next session. */
+    BatchDispatcher selectDispatcher() {
+        return dispatchers.get(Math.floorMod(sessionCount.getAndIncrement(), dispatchers.size()));
     }
 
-    @Nullable
-    RequestSender findSender(@Nullable Member owner) {
-        return owner == null ? null : senders.findSender(owner);
-    }
-
-    /** Takes the requests for an owner that is this node, or cannot be reached. */
-    void routeWithoutConnection(@Nullable Member owner, ClusterSession session, IntList slots) {
-        if (membership.getSelf().equals(owner)) {
-            session.requestLocally(slots);
-        } else {
-            slots.forEach(session::deferRequest);
-        }
+    HotDocumentCache getHotDocuments() {
+        return policyState.hotDocuments();
     }
 
     /** Returns this node's copy of {@code url} if it may serve the query. */

@@ -10,6 +10,7 @@ import io.ltq.cluster.peer.transport.OutboundMessage;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.rdf.PredicateSet;
+import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
@@ -18,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -37,11 +39,15 @@ final class RequestSender {
 
     private static final int MAX_QUEUED_REQUESTS_PER_MESSAGE = 4096;
 
+    private record ReadResult(ClusterSession session, int requestNumber, FetchResult result) {}
+
     private final PeerConnection connection;
     private final TransportContext context;
     private final RequestRouter router;
     private final BodyDownloader bodyDownloader;
     private final FetchCodec codec = new FetchCodec();
+    private final List<ReadResult> readResults = new ArrayList<>();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final int holderId;
     private final RequestWindow window;
 
@@ -129,7 +135,25 @@ final class RequestSender {
         int requestNumber = input.readInt();
         FetchResult result = decodeResult(input, session);
         if (session != null) {
-            closeRequest(session, requestNumber, result);
+            readResults.add(new ReadResult(session, requestNumber, result));
+        }
+    }
+
+    /** Delivers the results that {@link #readResult} has collected. Their requests are loaded first, so that the misses overlap. */
+    void deliverResults() {
+        try {
+            int sum = 0;
+            for (ReadResult read : readResults) {
+                if (!RequestNumber.isFollowedLink(read.requestNumber())) {
+                    sum += read.session().getRequests().loadSlot(RequestNumber.getSlot(read.requestNumber()));
+                }
+            }
+            prefetcher.consumeValue(sum);
+            for (ReadResult read : readResults) {
+                closeRequest(read.session(), read.requestNumber(), read.result());
+            }
+        } finally {
+            readResults.clear();
         }
     }
 

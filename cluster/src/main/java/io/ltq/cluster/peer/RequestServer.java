@@ -15,7 +15,9 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.traversal.loading.BodyBudget;
+import io.ltq.fetch.BatchedListener;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.EventExecutor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -30,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of one connection: it passes requests to the local fetcher and queues the results. If the connection is
- * lost, its sessions pass to the {@link ReplayingFetcher}. Confined to the connection's event loop, except that any
- * thread encodes results, under the connection's lock.
+ * lost, its sessions pass to the {@link ReplayingFetcher}. Confined to the connection's event loop, except where a
+ * method says otherwise.
  */
 final class RequestServer {
     private static final Logger LOG = LoggerFactory.getLogger(RequestServer.class);
@@ -218,7 +220,7 @@ final class RequestServer {
         session.addRequest(request.number(), request.url());
     }
 
-    private final class ServedSession {
+    private final class ServedSession implements BatchedListener {
         private final long id;
         private final FetchContext fetchContext;
         private final FetchSession localSession;
@@ -233,11 +235,22 @@ final class RequestServer {
         ServedSession(long id, FetchContext fetchContext) {
             this.id = id;
             this.fetchContext = fetchContext;
-            this.localSession = localFetcher.openSession(fetchContext, this::queueResult, this::queueReturn);
+            this.localSession = localFetcher.openSession(fetchContext, this, this::queueReturn);
+        }
+
+        @Override
+        public EventExecutor getEventLoop() {
+            return connection.getEventLoop();
+        }
+
+        @Override
+        public int loadState(int requestNumber) {
+            return (int) (id + fetchContext.acceptedAtNanos());
         }
 
         /** Runs on any thread. */
-        private void queueResult(int requestNumber, FetchResult result) {
+        @Override
+        public void onResult(int requestNumber, FetchResult result) {
             CompletableFuture<RetainedSession> receiver = retained;
             if (receiver != null) {
                 receiver.thenAccept(session -> session.addResult(requestNumber, result));
@@ -270,7 +283,7 @@ final class RequestServer {
                 return;
             }
             connection.sendMessage(output -> writeLinks(output, links), FetchPriority.BACKGROUND);
-            connection.runTask(() -> {
+            getEventLoop().execute(() -> {
                 if (sessions.containsKey(id)) {
                     links.forEach(link -> requestDocument(link.requestNumber(), link.url()));
                     context.counters().addCount(PeerCounter.LINKS_FOLLOWED, links.size());

@@ -79,6 +79,11 @@ final class RequestTable {
         return FIELDS.compareAndSet(getPage(slot).fields, toIndex(slot, HOLDER), holderId, NO_HOLDER);
     }
 
+    /** Returns a value for a prefetcher. */
+    int loadSlot(int slot) {
+        return getField(slot, HOLDER) + getField(slot, URL_HASH);
+    }
+
     int getHolderId(int slot) {
         return (int) FIELDS.getVolatile(getPage(slot).fields, toIndex(slot, HOLDER));
     }

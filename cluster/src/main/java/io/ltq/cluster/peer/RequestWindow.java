@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * <p>A connection may always use an equal share of {@link #OWNER_CAPACITY}, and more while the owner's {@linkplain
  * #computeOccupancy occupancy} is below that. An owner therefore exceeds its limits by at most about one capacity.
  *
- * <p>Thread-safe, with {@link #admitRequests} and {@link #admitQueuedRequests} called under the connection's lock.
+ * <p>Thread-safe, with {@link #admitRequests} and {@link #admitQueuedRequests} called on the connection's event loop.
  */
 final class RequestWindow {
     /** The limit of an owner's backlog: about 2 s of its work at 400 homepages a second on 60 nodes. */

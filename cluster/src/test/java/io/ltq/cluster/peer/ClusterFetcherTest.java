@@ -265,6 +265,7 @@ class ClusterFetcherTest {
         startNodes(null);
         FetchSession session = openSession(60);
         sendRequest(session);
+        ownerPods.takeRequest();
 
         session.updateDeadline(System.nanoTime() + 100 * MINUTE_NANOS);
 

@@ -15,7 +15,7 @@ class ClusterSessionTest implements TimeSource {
     void limitsOnlyNetworkDelay() {
         FetchContext context = new FetchContext("user", null, 0, SECONDS.toNanos(10), 3000, 60);
         ClusterSession session =
-                new ClusterSession(0, context, (requestId, result) -> {}, null, new ScriptedFetcher(), this);
+                new ClusterSession(0, context, (requestId, result) -> {}, null, null, new ScriptedFetcher(), this);
 
         for (nowSeconds = 1; nowSeconds < 100; nowSeconds++) {
             // Two connections are slow at the same time.

@@ -36,8 +36,8 @@ public final class ResponseCache {
 
     private long byteCount;
 
-    /** Under load it is usually 0, which saves a lookup. */
-    private int credentialedCount;
+    /** By the hash of a scope, the entries that are not anonymous. Under load most are 0, which saves a lookup. */
+    private final int[] credentialedCounts = new int[256];
 
     private long lastSweepNanos;
 
@@ -50,7 +50,8 @@ public final class ResponseCache {
         }
 
         int loadSlot(long entryKey) {
-            return (int) key[(int) HashCommon.mix(entryKey) & mask];
+            int slot = (int) HashCommon.mix(entryKey) & mask;
+            return (int) key[slot] + (((Object[]) value)[slot] == null ? 0 : 1);
         }
     }
 
@@ -80,8 +81,9 @@ public final class ResponseCache {
 
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
-        StoredResponse entry =
-                scope.isAnonymous() || credentialedCount > 0 ? entries.get(computeKey(url, scope)) : null;
+        StoredResponse entry = scope.isAnonymous() || credentialedCounts[getCountIndex(scope)] > 0
+                ? entries.get(computeKey(url, scope))
+                : null;
         if (entry == null
                 || clock.getMonotonicNanos() - entry.sentAtNanos >= FetchConfig.CACHE_IDLE_TIMEOUT.toNanos()
                 || !entry.matchesRequest(url, scope, rules)) {
@@ -167,8 +169,12 @@ public final class ResponseCache {
         if (entry != null) {
             byteCount += (long) sign * entry.getByteCount();
             budget.addBytes((long) sign * entry.getByteCount());
-            credentialedCount += entry.scope.isAnonymous() ? 0 : sign;
+            credentialedCounts[getCountIndex(entry.scope)] += entry.scope.isAnonymous() ? 0 : sign;
         }
+    }
+
+    private int getCountIndex(CredentialScope scope) {
+        return Math.floorMod(scope.hashCode(), credentialedCounts.length);
     }
 
     private long computeKey(DocumentUrl url, CredentialScope scope) {

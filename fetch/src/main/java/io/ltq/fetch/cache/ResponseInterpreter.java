@@ -24,7 +24,6 @@ import io.ltq.fetch.pod.OriginRules;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -233,12 +232,11 @@ public final class ResponseInterpreter {
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
     public String getContentType(ResponseHead head) {
-        CharSequence value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
-        if (AsciiString.contentEquals(value, lastRdfContentType)) {
+        String value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
+        if (value.equals(lastRdfContentType)) {
             return lastRdfContentType;
         }
-        String types = value.subSequence(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH))
-                .toString();
+        String types = value.substring(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH));
         return types.contains(",") ? EARLIER_CONTENT_TYPES.matcher(types).replaceFirst("") : types;
     }
 }

@@ -2,7 +2,6 @@ package io.ltq.fetch.http;
 
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
-import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
@@ -31,7 +30,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     /** A peer that provokes this many bytes of acknowledgements without reading them is disconnected. */
     private static final int MAX_UNSENT_BYTES = 1024 * 1024;
 
-    private static final int MAX_PREFETCHED_COUNT = 256;
     private static final int TYPICAL_REQUEST_BYTES = 1024;
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
 
@@ -43,11 +41,15 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     private final boolean direct;
     private final List<Exchange> written = new ArrayList<>();
     private final ArrayDeque<Exchange> deferred = new ArrayDeque<>();
-    private final List<Exchange> answered = new ArrayList<>();
-    private final Prefetcher prefetcher = new Prefetcher();
+    private final List<Exchange> prefetched = new ArrayList<>();
+
     private long maxStreamCount;
     private boolean hasStreamLimit;
     private int consumedWindowBytes;
+
+    /** During {@link #sendRequests}, the length of the tail of its queue that has not been prefetched. */
+    private int unprefetchedCount;
+
     private boolean draining;
     /** Whether the last flush filled the congestion window, so that requests may be waiting in the pool. */
     private boolean windowLimited;
@@ -82,7 +84,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     void sendRequests(ArrayDeque<Exchange> queue) {
         boolean corked = false;
         long sendableBytes = getSendableBytes();
-        prefetchFields(queue);
+        unprefetchedCount = queue.size();
         while (!queue.isEmpty() && hasCapacity() && !isWriteBlocked() && sendableBytes > 0) {
             ByteBuf requests = encodeRequests(queue, Math.min(sendableBytes, MAX_WRITE_BYTES));
             sendableBytes -= requests.readableBytes();
@@ -174,11 +176,11 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         for (int index = 0; index < streamIds.size(); index++) {
             Transfer transfer = streams.findTransfer(streamIds.getInt(index));
             if (transfer != null) {
-                answered.add(transfer.exchange);
+                prefetched.add(transfer.exchange);
             }
         }
-        client.prefetchResponses(answered);
-        answered.clear();
+        client.prefetcher.prefetchResponses(prefetched);
+        prefetched.clear();
     }
 
     @Override
@@ -299,17 +301,16 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         return state == null ? Long.MAX_VALUE : state.getSendableBytes();
     }
 
-    /** Loads the tokens of the next requests, each of which was last used a long time ago. */
-    private void prefetchFields(ArrayDeque<Exchange> queue) {
-        long remainingCount = Math.min(MAX_PREFETCHED_COUNT, maxStreamCount - streams.size());
-        for (Iterator<Exchange> iterator = queue.iterator();
-                remainingCount > 0 && iterator.hasNext();
-                remainingCount--) {
-            List<HeaderField> fields = iterator.next().getHeaderFields();
-            if (!fields.isEmpty()) {
-                fields.get(0).prefetchValue(prefetcher);
-            }
+    /** Prefetches the head of {@code queue}, as far as the streams suffice, and returns the number of those exchanges. */
+    private int prefetchWrites(ArrayDeque<Exchange> queue) {
+        long maxCount = Math.min(ExchangePrefetcher.MAX_BATCH_SIZE, maxStreamCount - streams.size());
+        for (Iterator<Exchange> iterator = queue.iterator(); prefetched.size() < maxCount && iterator.hasNext(); ) {
+            prefetched.add(iterator.next());
         }
+        client.prefetcher.prefetchWrites(prefetched);
+        int count = prefetched.size();
+        prefetched.clear();
+        return count;
     }
 
     private void resumeIfWindowLimited() {
@@ -328,6 +329,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                 .ioBuffer(
                         (int) Math.min((long) queue.size() * TYPICAL_REQUEST_BYTES, maxBytes) + TYPICAL_REQUEST_BYTES);
         while (!queue.isEmpty() && hasCapacity() && output.readableBytes() < maxBytes) {
+            if (queue.size() == unprefetchedCount) {
+                unprefetchedCount -= prefetchWrites(queue);
+            }
             Exchange exchange = queue.remove();
             if (pool.tryMoveExchange(exchange)) {
                 continue;

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -51,12 +50,12 @@ public final class PodHttpClient implements AutoCloseable {
     final ClientResources resources;
     final RunningClock clock;
     final FetchCounters counters;
+    final ExchangePrefetcher prefetcher;
     final CongestionDetector congestion = new CongestionDetector();
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
     final LargeTransfers largeTransfers = new LargeTransfers(this);
     final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
-    private final Consumer<List<Exchange>> responsePrefetcher;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
     private final Map<OriginRules, OriginPool> http1OnlyPools = new HashMap<>();
@@ -88,19 +87,14 @@ public final class PodHttpClient implements AutoCloseable {
     /** When this process may last have been cut off from the network, or -1. */
     long lastOwnOutageNanos = -1;
 
-    /**
-     * Creates a client without connections.
-     *
-     * @param workListener runs whenever there is something new to send
-     * @param responsePrefetcher receives, and must not retain, the exchanges whose responses are about to be reported
-     */
+    /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(
             Connector connector,
             RunningClock clock,
             FetchCounters counters,
             Runnable workListener,
-            Consumer<List<Exchange>> responsePrefetcher) {
-        this.responsePrefetcher = responsePrefetcher;
+            ExchangePrefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         this.eventLoop = connector.eventLoop;
         decoderQueue = new DecoderQueue(eventLoop, DECODERS);
         this.connector = connector;
@@ -213,10 +207,6 @@ public final class PodHttpClient implements AutoCloseable {
     /** Writes the path and query of {@code url}. */
     static void writeTarget(DocumentUrl url, ByteBuf output) {
         ByteBufUtil.writeUtf8(output, url.text(), url.pathStart(), url.text().length());
-    }
-
-    void prefetchResponses(List<Exchange> exchanges) {
-        responsePrefetcher.accept(exchanges);
     }
 
     boolean isClosed() {

@@ -21,6 +21,9 @@ final class BackgroundPacer {
     /** The query's age at which its background requests are promoted, unless a third of its timeout passes first. */
     private static final long MAX_PROMOTION_AGE_NANOS = MILLISECONDS.toNanos(3000);
 
+    /** Orders the requests that are not promotable behind all others, and among themselves by arrival. */
+    private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
+
     private final RunningClock clock;
     private long activeUntilNanos;
 
@@ -56,10 +59,18 @@ final class BackgroundPacer {
         }
     }
 
+    /** Returns false for the priorities that yield to all others however long they wait, and are never shed. */
+    static boolean isPromotable(FetchPriority priority) {
+        return priority != FetchPriority.BATCH && priority != FetchPriority.PREFETCH;
+    }
+
     /** Returns until when the request of {@code waiter} yields to others; not after now if it does not. */
     long getPromotionNanos(Waiter waiter) {
         if (!waiter.isBackground()) {
             return 0;
+        }
+        if (!isPromotable(waiter.priority)) {
+            return clock.getNanos() + (waiter.priority == FetchPriority.BATCH ? NEVER_NANOS : 2 * NEVER_NANOS);
         }
         FetchContext context = waiter.requester.context;
         long timeoutNanos = context.deadlineNanos() - context.acceptedAtNanos();

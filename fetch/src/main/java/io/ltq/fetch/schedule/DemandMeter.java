@@ -43,8 +43,8 @@ final class DemandMeter {
             return;
         }
         hottestPods = hotPods.stream()
-                .map(pod -> new PodLoad(
-                        pod.getKey() + "/", pod.demandCount, pod.queue == null ? 0 : pod.queue.estimateLength()))
+                .map(pod ->
+                        new PodLoad(pod.getKey() + "/", pod.demandCount, pod.queue == null ? 0 : pod.queue.getLength()))
                 .filter(load -> Math.max(load.demandPerSecond(), load.queueLength()) >= MIN_REPORTED_DEMAND)
                 .sorted(PodLoad.HOTTEST_FIRST)
                 .limit(MAX_REPORTED_PODS)

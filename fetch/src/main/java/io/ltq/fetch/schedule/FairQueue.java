@@ -149,15 +149,6 @@ final class FairQueue {
         return (int) lanesByKey.keySet().stream().map(LaneKey::user).distinct().count();
     }
 
-    /** Returns an upper bound on the number of requests. */
-    int estimateLength() {
-        int length = sharedLane.size();
-        for (Lane lane : lanes) {
-            length += lane.requests.size();
-        }
-        return length;
-    }
-
     /** Returns whether the next request is one to pace. With user requests queued, a permit left free would be lost. */
     boolean isNextPaced() {
         PodRequest next = peekShared();

@@ -69,8 +69,7 @@ final class LoadShedder {
     }
 
     private boolean shedExcess(Pod pod, PodQueue queue, boolean isSustained) {
-        if (!queue.faultDelayed
-                && (queue.estimateLength() <= SUSTAINED_KEPT_COUNT || queue.countUsers() < MIN_USER_COUNT)) {
+        if (!queue.faultDelayed && (queue.getLength() <= SUSTAINED_KEPT_COUNT || queue.countUsers() < MIN_USER_COUNT)) {
             return false;
         }
         List<PodRequest> requests = queue.listRequests();
@@ -84,6 +83,9 @@ final class LoadShedder {
         boolean shed = false;
         for (PodRequest request : requests) {
             request.removeWaiters(waiter -> waiter.requester.isClosed(), outcomes::discardWaiter);
+            if (!BackgroundPacer.isPromotable(request.priority)) {
+                continue;
+            }
             if (request.shared) {
                 sharedCount++;
                 continue;

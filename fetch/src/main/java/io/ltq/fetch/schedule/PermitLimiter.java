@@ -15,12 +15,10 @@ import java.util.Arrays;
  */
 final class PermitLimiter {
 
-    private static final int TYPICAL_ARRIVAL_COUNT = 6;
-
     private final int requestRate;
 
     /** The latest arrival times of the requests whose permits are not yet free, in ascending order. */
-    private long[] arrivalTimes = new long[TYPICAL_ARRIVAL_COUNT];
+    private long[] arrivalTimes = new long[SendAuthority.POD_PERMIT_COUNT];
 
     private int arrivedCount;
     private int reservedCount;
@@ -112,9 +110,14 @@ final class PermitLimiter {
         return reservedCount + inTransitCount + arrivedCount == 0;
     }
 
+    boolean hasHalfInUse(long nowNanos) {
+        releasePermits(nowNanos);
+        return 2 * (reservedCount + inTransitCount + arrivedCount) >= requestRate;
+    }
+
     /** Returns a value for a prefetcher. */
     int loadState() {
-        return (int) (arrivalTimes[0] + arrivalTimes[TYPICAL_ARRIVAL_COUNT - 1]);
+        return (int) (arrivalTimes[0] + arrivalTimes[SendAuthority.POD_PERMIT_COUNT / 2]);
     }
 
     private int getUsableCount(PermitGrant grant, long nowNanos) {

@@ -1,12 +1,12 @@
 package io.ltq.fetch.schedule;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,19 +20,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are on the running clock. Confined to the pod's event loop.
  */
 final class PodQueue {
-    private record BackgroundEntry(PodRequest request, long promotionNanos) implements Comparable<BackgroundEntry> {
-        @Override
-        public int compareTo(BackgroundEntry other) {
-            return Long.compare(promotionNanos, other.promotionNanos);
-        }
-
-        boolean isObsolete() {
-            return !request.background || request.state != PodRequest.State.QUEUED;
-        }
-    }
-
     /** Written by {@link RequestDispatcher}: whether the queue waits for authority rather than for the pod limit. */
     boolean faultDelayed;
+
+    /** Written by {@link RequestDispatcher}: whether a prefetch has been queued, whose turn may be later than any other request's. */
+    boolean hasPrefetches;
 
     // Written by LoadShedder.
     long nextReviewNanos;
@@ -40,8 +32,11 @@ final class PodQueue {
 
     private final Pod pod;
 
-    /** Its order is that of the promotions. */
-    private final Queue<BackgroundEntry> background = new PriorityQueue<>(4);
+    /** The root of a {@link PromotionHeap}. */
+    private @Nullable PodRequest background;
+
+    /** The requests in {@link #background} that have neither ended nor been promoted. */
+    private int backgroundCount;
 
     /** Created on first use, because most queues hold only background requests. */
     private @Nullable FairQueue foreground;
@@ -59,7 +54,9 @@ final class PodQueue {
     /** Adds a request that yields to all others until {@code promotionNanos}. */
     void addBackgroundRequest(PodRequest request, long promotionNanos) {
         request.background = true;
-        background.add(new BackgroundEntry(request, promotionNanos));
+        request.promotionNanos = promotionNanos;
+        background = PromotionHeap.mergeHeaps(background, request);
+        backgroundCount++;
     }
 
     /** Adds a new request, or moves a queued one that is promoted or has become shared. */
@@ -69,8 +66,8 @@ final class PodQueue {
 
     /** Adds a request that has been due since {@code dueNanos}, possibly at another owner. */
     void addForegroundRequest(PodRequest request, long dueNanos, long nowNanos) {
-        request.background = false;
-        pod.foregroundCount += request.foreground ? 0 : 1;
+        uncountRequest(request);
+        pod.foregroundCount++;
         request.foreground = true;
         if (request.isForIssuer()) {
             issuerQueue = issuerQueue == null ? new FairQueue() : issuerQueue;
@@ -93,17 +90,17 @@ final class PodQueue {
 
     /** Promotes the background requests that are due, and returns when the next one is. */
     long promoteDueRequests(long nowNanos) {
-        for (BackgroundEntry entry = peekBackground(); entry != null; entry = peekBackground()) {
-            if (entry.promotionNanos() > nowNanos) {
-                return entry.promotionNanos();
+        for (PodRequest request = peekBackground(); request != null; request = peekBackground()) {
+            if (request.promotionNanos > nowNanos) {
+                return request.promotionNanos;
             }
-            addForegroundRequest(entry.request(), entry.promotionNanos(), nowNanos);
+            addForegroundRequest(request, request.promotionNanos, nowNanos);
         }
         return Long.MAX_VALUE;
     }
 
     boolean isEmpty() {
-        return !hasForegroundRequests() && peekBackground() == null;
+        return pod.foregroundCount + backgroundCount == 0;
     }
 
     boolean hasForegroundRequests() {
@@ -128,19 +125,21 @@ final class PodQueue {
         return foreground == null ? 0 : foreground.countRecentUsers();
     }
 
-    /** Returns an upper bound on the number of requests. */
-    int estimateLength() {
-        return background.size()
-                + (foreground == null ? 0 : foreground.estimateLength())
-                + (issuerQueue == null ? 0 : issuerQueue.estimateLength());
+    int getLength() {
+        return pod.foregroundCount + backgroundCount;
+    }
+
+    boolean isNextPrefetch() {
+        PodRequest next = hasForegroundRequests() ? null : peekBackground();
+        return next != null && next.priority == FetchPriority.PREFETCH;
     }
 
     boolean isNextPaced() {
         if (hasForegroundRequests()) {
             return !hasIssuerRequests() && requireNonNull(foreground).isNextPaced();
         }
-        BackgroundEntry next = peekBackground();
-        return next != null && next.request().paced;
+        PodRequest next = peekBackground();
+        return next != null && next.paced;
     }
 
     /** Returns how many paced requests are sent together with, and including, the next one. */
@@ -159,6 +158,10 @@ final class PodQueue {
     static void uncountRequest(PodRequest request) {
         request.pod.foregroundCount -= request.foreground ? 1 : 0;
         request.foreground = false;
+        if (request.background) {
+            request.background = false;
+            requireNonNull(request.pod.queue).backgroundCount--;
+        }
     }
 
     private PodRequest selectNext(long nowNanos) {
@@ -169,28 +172,23 @@ final class PodQueue {
         documentTurnEndNanos = nowNanos;
         return hasForegroundDocuments()
                 ? requireNonNull(foreground).removeNext(nowNanos)
-                : background.remove().request();
+                : requireNonNull(peekBackground());
     }
 
     /** Returns the requests in about the order in which they will be sent if no others arrive. */
     List<PodRequest> listRequests() {
         List<PodRequest> requests = foreground == null ? new ArrayList<>() : foreground.listRequests();
-        background.removeIf(BackgroundEntry::isObsolete);
-        background.forEach(entry -> requests.add(entry.request()));
+        PromotionHeap.listRequests(peekBackground()).stream()
+                .filter(request -> request.background)
+                .sorted(comparingLong(request -> request.promotionNanos))
+                .forEachOrdered(requests::add);
         return issuerQueue == null ? requests : interleaveRequests(issuerQueue.listRequests(), requests);
-    }
-
-    /** Returns a value for a prefetcher. */
-    int loadState() {
-        BackgroundEntry next = background.peek();
-        return overloadLevel + (next == null ? 0 : (int) next.promotionNanos());
     }
 
     /** Returns the first background request, which may have left the queue. */
     @Nullable
     PodRequest peekBackgroundUnchecked() {
-        BackgroundEntry next = background.peek();
-        return next == null ? null : next.request();
+        return background;
     }
 
     private static List<PodRequest> interleaveRequests(List<PodRequest> first, List<PodRequest> second) {
@@ -210,10 +208,10 @@ final class PodQueue {
         return pod.foregroundCount > 0 && foreground != null && (issuerQueue == null || !foreground.isEmpty());
     }
 
-    private @Nullable BackgroundEntry peekBackground() {
-        while (!background.isEmpty() && background.element().isObsolete()) {
-            background.remove();
+    private @Nullable PodRequest peekBackground() {
+        while (background != null && !background.background) {
+            background = PromotionHeap.removeRoot(background);
         }
-        return background.peek();
+        return background;
     }
 }

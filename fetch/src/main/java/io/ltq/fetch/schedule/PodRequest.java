@@ -68,8 +68,17 @@ final class PodRequest {
     /** Whether it repeats a recent request of a contended pod, and so gains waiters while it waits. */
     boolean paced;
 
-    /** Written by {@link PodQueue}: whether it yields to all other requests. */
+    /** Written by {@link PodQueue}: whether it is queued and yields to others, which it does until {@link #promotionNanos}. */
     boolean background;
+
+    long promotionNanos;
+
+    // Written by PromotionHeap.
+    @Nullable
+    PodRequest heapChild;
+
+    @Nullable
+    PodRequest heapSibling;
 
     /** Written by {@link PodQueue}: whether it counts in {@link Pod#foregroundCount}. */
     boolean foreground;

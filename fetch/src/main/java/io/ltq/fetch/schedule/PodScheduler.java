@@ -15,7 +15,7 @@ import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
-import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.ExchangePrefetcher;
 import io.ltq.fetch.pod.OriginRules;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,7 +71,7 @@ public final class PodScheduler {
         refresher = new CacheRefresher(host, clock, counters, demand);
         UrlHistory history = new UrlHistory(clock, cacheBudget.getCacheCount());
         RequestIndex requests = new RequestIndex();
-        prefetcher = new StatePrefetcher(pods, requests, cache, history);
+        prefetcher = new StatePrefetcher(authority, pods, requests, cache, history);
         coalescer = new RequestCoalescer(
                 clock, counters, demand, outcomes, refresher, cache, history, requests, selectiveCachingDemand);
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);
@@ -92,9 +92,9 @@ public final class PodScheduler {
         prefetcher.prefetchAdmissions(waiters);
     }
 
-    /** Loads what the responses to {@code exchanges}, which this scheduler has sent, read. */
-    public void prefetchResponses(List<Exchange> exchanges) {
-        prefetcher.prefetchResponses(exchanges);
+    /** Returns the prefetcher for the exchanges that this scheduler sends. */
+    public ExchangePrefetcher getExchangePrefetcher() {
+        return prefetcher;
     }
 
     public void submitWaiter(Waiter waiter) {

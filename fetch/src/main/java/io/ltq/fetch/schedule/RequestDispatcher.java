@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
@@ -52,8 +53,10 @@ final class RequestDispatcher {
         long nowNanos = clock.getNanos();
         long promotionNanos = pacer.getPromotionNanos(waiter);
         boolean isBackground = promotionNanos > nowNanos;
-        boolean mayGoFirst =
-                isBackground ? pod.queue == null && nowNanos >= pod.nextBackgroundNanos : !pod.hasBacklog();
+        boolean mayGoFirst = !isBackground
+                ? !pod.hasBacklog()
+                : pod.queue == null
+                        && nowNanos >= getBackgroundSendNanos(pod, waiter.priority == FetchPriority.PREFETCH);
         if (mayGoFirst && !request.paced && pod.limiter.getFreeCount(getGrant(pod), nowNanos) > 0) {
             sendRequest(request);
             return;
@@ -62,6 +65,8 @@ final class RequestDispatcher {
         boolean isNewQueue = pod.queue == null;
         PodQueue queue = pod.queue == null ? new PodQueue(pod) : pod.queue;
         pod.queue = queue;
+        boolean followsPrefetch = queue.hasPrefetches;
+        queue.hasPrefetches |= waiter.priority == FetchPriority.PREFETCH;
         waiter.setFaultDelayed(queue.faultDelayed, clock.getMonotonicNanos());
         if (isBackground) {
             queue.addBackgroundRequest(request, promotionNanos);
@@ -74,7 +79,7 @@ final class RequestDispatcher {
         if (isNewQueue) {
             serviceQueue(pod, queue);
         } else {
-            wheel.schedulePod(pod, isBackground && pod.silence == null ? promotionNanos : nowNanos);
+            wheel.schedulePod(pod, isBackground && pod.silence == null && !followsPrefetch ? promotionNanos : nowNanos);
         }
     }
 
@@ -90,7 +95,13 @@ final class RequestDispatcher {
         if (request.shared && !request.isForIssuer()) {
             queue.recordSharedWaiter(request.pod, waiter, clock.getNanos());
         }
-        if (request.background && !waiter.isBackground()) {
+        if (request.priority == FetchPriority.PREFETCH && waiter.priority == FetchPriority.BATCH) {
+            request.priority = waiter.priority;
+            wheel.schedulePod(request.pod, clock.getNanos());
+        } else if (request.background
+                && (!waiter.isBackground()
+                        || (BackgroundPacer.isPromotable(waiter.priority)
+                                && !BackgroundPacer.isPromotable(request.priority)))) {
             request.priority = waiter.priority;
             queue.addForegroundRequest(request, clock.getNanos());
             wheel.schedulePod(request.pod, clock.getNanos());
@@ -148,8 +159,10 @@ final class RequestDispatcher {
     private long sendQueuedRequests(Pod pod, PodQueue queue, PermitGrant grant) {
         long nowNanos = clock.getNanos();
         while (!queue.isEmpty() && pod.limiter.getFreeCount(grant, nowNanos) > 0) {
-            if (nowNanos < pod.nextBackgroundNanos && !queue.hasForegroundRequests()) {
-                return pod.nextBackgroundNanos;
+            long sendNanos =
+                    queue.hasForegroundRequests() ? nowNanos : getBackgroundSendNanos(pod, queue.isNextPrefetch());
+            if (nowNanos < sendNanos) {
+                return sendNanos;
             }
             if (queue.isNextPaced()) {
                 if (nowNanos < pod.nextPacedNanos) {
@@ -173,6 +186,15 @@ final class RequestDispatcher {
             }
         }
         return pod.limiter.getNextReleaseNanos(nowNanos);
+    }
+
+    /** Returns the earliest time for a request that yields. A prefetch leaves half of the permits to the links that are reached. */
+    private long getBackgroundSendNanos(Pod pod, boolean isPrefetch) {
+        if (!isPrefetch) {
+            return pod.nextBackgroundNanos;
+        }
+        long nowNanos = clock.getNanos();
+        return pod.limiter.hasHalfInUse(nowNanos) ? pod.limiter.getNextReleaseNanos(nowNanos) : nowNanos;
     }
 
     /** Returns false if the request has ended instead, because its waiters need another token. */

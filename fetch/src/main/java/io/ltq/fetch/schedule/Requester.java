@@ -2,15 +2,21 @@ package io.ltq.fetch.schedule;
 
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.BatchedListener;
 import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.credential.Credential;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One fetch session as the schedulers of all event loops see it. Thread-safe. */
 public final class Requester {
 
+    private static final Logger LOG = LoggerFactory.getLogger(Requester.class);
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     /** Positive, and unique in this process. */
@@ -18,7 +24,11 @@ public final class Requester {
 
     final FetchContext context;
     volatile @Nullable Credential credential;
-    final FetchListener listener;
+    private final FetchListener listener;
+
+    final boolean isBatched;
+    private final @Nullable EventExecutor listenerLoop;
+
     final @Nullable IntConsumer returnListener;
     /** Whether a large body has timed out. The session's own pods then hold the buffers that it waits for. */
     volatile boolean hasStalledBody;
@@ -40,8 +50,32 @@ public final class Requester {
         this.context = context;
         this.credential = credential;
         this.listener = listener;
+        isBatched = listener instanceof BatchedListener;
+        listenerLoop = listener instanceof BatchedListener batched ? batched.getEventLoop() : null;
         this.returnListener = returnListener;
         deadlineNanos = context.deadlineNanos();
+    }
+
+    /** Returns {@link BatchedListener#getEventLoop}. */
+    public @Nullable EventExecutor getListenerLoop() {
+        return listenerLoop;
+    }
+
+    /** Returns {@link BatchedListener#loadState}. */
+    public int loadListenerState(int requestId) {
+        return ((BatchedListener) listener).loadState(requestId);
+    }
+
+    /** Passes {@code result} to the listener, unless the session is closed. */
+    public void reportResult(int requestId, FetchResult result) {
+        try {
+            if (!closed) {
+                listener.onResult(requestId, result);
+            }
+        } catch (RuntimeException e) {
+            // Other sessions' results follow, and the caller may be in the middle of updating their pod.
+            LOG.error("A fetch listener failed", e);
+        }
     }
 
     public void setCredential(Credential credential) {

@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.pod.PodLocator;
 
@@ -12,4 +13,9 @@ public interface SchedulerHost {
 
     /** Passes {@code waiter} to {@link PodScheduler#submitWaiter} soon. Called from any thread. */
     void resubmitWaiter(Waiter waiter);
+
+    /** Reports {@code result} to {@code requester}, whose listener takes batches. */
+    default void postResult(Requester requester, int requestId, FetchResult result, boolean isUrgent) {
+        requester.reportResult(requestId, result);
+    }
 }

@@ -1,10 +1,13 @@
 package io.ltq.fetch.schedule;
 
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.cache.UrlHistory;
+import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.http.Exchange;
+import io.ltq.fetch.http.ExchangePrefetcher;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +20,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It changes no state, so an omission costs only time. Confined to the scheduler's event loop.
  */
-final class StatePrefetcher {
-    /** A batch's state, about 1 KB per element, must stay in the second-level cache until it is used. */
-    static final int MAX_BATCH_SIZE = 128;
+final class StatePrefetcher implements ExchangePrefetcher {
 
     private final Prefetcher prefetcher = new Prefetcher();
+    private final SendAuthority authority;
     private final PodTable podTable;
     private final RequestIndex requestIndex;
     private final ResponseCache cache;
     private final UrlHistory history;
 
     private final Pod[] pods = new Pod[MAX_BATCH_SIZE];
-    private final PodRequest[] requests = new PodRequest[MAX_BATCH_SIZE];
-    private final Waiter[] waiters = new Waiter[MAX_BATCH_SIZE];
+    private final PodRequest[] requests = new PodRequest[2 * MAX_BATCH_SIZE];
+    private final Waiter[] waiters = new Waiter[2 * MAX_BATCH_SIZE];
     private int podCount;
     private int requestCount;
     private int waiterCount;
 
-    StatePrefetcher(PodTable podTable, RequestIndex requestIndex, ResponseCache cache, UrlHistory history) {
+    StatePrefetcher(
+            SendAuthority authority,
+            PodTable podTable,
+            RequestIndex requestIndex,
+            ResponseCache cache,
+            UrlHistory history) {
+        this.authority = authority;
         this.podTable = podTable;
         this.requestIndex = requestIndex;
         this.cache = cache;
@@ -47,6 +55,7 @@ final class StatePrefetcher {
             addWaiter(batch.get(index));
         }
         loadWaiters();
+        loadUrls();
         int sum = 0;
         for (int index = 0; index < waiterCount; index++) {
             Waiter waiter = waiters[index];
@@ -63,6 +72,7 @@ final class StatePrefetcher {
             sum += cache.loadEntry(waiters[index].url.hashCode());
         }
         loadPods();
+        loadQueues();
         for (int index = 0; index < waiterCount; index++) {
             cache.prefetchContent(waiters[index].url.hashCode(), prefetcher);
         }
@@ -75,25 +85,44 @@ final class StatePrefetcher {
             addPod(batch.get(index));
         }
         loadPods();
+        loadQueues();
         int sum = 0;
         for (int index = 0; index < podCount; index++) {
-            PodQueue queue = pods[index].queue;
-            if (queue == null) {
-                sum += podTable.loadSlot(pods[index].keyHash);
-            } else {
-                addRequest(queue.peekBackgroundUnchecked());
-            }
+            sum += pods[index].queue == null ? podTable.loadSlot(pods[index].keyHash) : 0;
+        }
+        // Two background requests are sent together, and the head's removal compares the others.
+        for (int index = 0, headCount = requestCount; index < headCount; index++) {
+            addRequest(requests[index].heapChild);
         }
         loadRequests();
         endBatch(sum);
     }
 
-    /** Loads what the responses to {@code batch} read. */
-    void prefetchResponses(List<Exchange> batch) {
-        for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
-            addRequest(((PodExchange) batch.get(index)).request);
-        }
+    @Override
+    public void prefetchWrites(List<Exchange> batch) {
+        addExchanges(batch);
         loadRequests();
+        loadUrls();
+        for (int index = 0; index < requestCount; index++) {
+            addPod(requests[index].pod);
+        }
+        loadPods();
+        AccessToken previousToken = null;
+        for (int index = 0; index < requestCount; index++) {
+            AccessToken token = requests[index].token;
+            if (token != null && !token.equals(previousToken)) {
+                token.prefetchValue(prefetcher);
+                previousToken = token;
+            }
+        }
+        endBatch(0);
+    }
+
+    @Override
+    public void prefetchResponses(List<Exchange> batch) {
+        addExchanges(batch);
+        loadRequests();
+        loadUrls();
         int sum = 0;
         for (int index = 0; index < requestCount; index++) {
             PodRequest request = requests[index];
@@ -102,6 +131,42 @@ final class StatePrefetcher {
         }
         loadPods();
         endBatch(sum);
+    }
+
+    private void addExchanges(List<Exchange> batch) {
+        for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
+            addRequest(((PodExchange) batch.get(index)).request);
+        }
+    }
+
+    /** Also adds the first background request of each pod. */
+    private void loadQueues() {
+        int sum = 0;
+        for (int index = 0; index < podCount; index++) {
+            PodQueue queue = pods[index].queue;
+            if (queue != null) {
+                addRequest(queue.peekBackgroundUnchecked());
+            }
+        }
+        for (int index = 0; index < requestCount; index++) {
+            sum += (int) requests[index].promotionNanos + (requests[index].heapChild == null ? 0 : 1);
+        }
+        for (int index = 0; index < podCount; index++) {
+            sum += authority.isOwnedElsewhere(pods[index].shard) ? 1 : 0;
+        }
+        prefetcher.consumeValue(sum);
+    }
+
+    private void loadUrls() {
+        int sum = 0;
+        for (int index = 0; index < waiterCount; index++) {
+            sum += waiters[index].location.shard() + waiters[index].url.pathStart();
+        }
+        for (int index = 0; index < waiterCount; index++) {
+            String text = waiters[index].url.text();
+            sum += text.charAt(0) + text.charAt(text.length() - 1);
+        }
+        prefetcher.consumeValue(sum);
     }
 
     private void addPod(@Nullable Pod pod) {
@@ -128,10 +193,7 @@ final class StatePrefetcher {
             Pod pod = pods[index];
             sum += (int) (pod.keyHash + pod.nextCheckNanos) + pod.shard + pod.limiter.loadState();
         }
-        for (int index = 0; index < podCount; index++) {
-            PodQueue queue = pods[index].queue;
-            sum += queue == null ? 0 : queue.loadState();
-        }
+
         prefetcher.consumeValue(sum);
     }
 
@@ -149,12 +211,7 @@ final class StatePrefetcher {
     private void loadWaiters() {
         int sum = 0;
         for (int index = 0; index < waiterCount; index++) {
-            Waiter waiter = waiters[index];
-            sum += waiter.requestId + waiter.location.shard() + waiter.url.pathStart();
-        }
-        for (int index = 0; index < waiterCount; index++) {
-            String text = waiters[index].url.text();
-            sum += text.charAt(0) + text.charAt(text.length() - 1);
+            sum += (int) waiters[index].urlHash + (waiters[index].next == null ? 0 : 1);
         }
         for (int index = 0; index < waiterCount; index++) {
             Requester requester = waiters[index].requester;

@@ -2,9 +2,8 @@ package io.ltq.fetch.schedule;
 
 import static io.ltq.fetch.FetchTimes.MIN_TICK_NANOS;
 
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The one timer of each pod, which stands for all its timeouts and permits. A pod may be called early, and then
@@ -14,8 +13,12 @@ final class TimingWheel {
     /** Spans two seconds, by when the permits of a typical visit are free and its pod can be dropped. */
     private static final int BUCKET_COUNT = 512;
 
-    private final List<ArrayDeque<Pod>> buckets =
-            Stream.generate(ArrayDeque<Pod>::new).limit(BUCKET_COUNT).toList();
+    private static final int INITIAL_BUCKET_CAPACITY = 8;
+
+    /** Plain arrays, because a collection per bucket adds a cache miss to each call. */
+    private final Pod[][] buckets = new Pod[BUCKET_COUNT][INITIAL_BUCKET_CAPACITY];
+
+    private final int[] bucketSizes = new int[BUCKET_COUNT];
     private long currentTick;
 
     /** Makes {@code pod} due at {@code timeNanos}, rounded up to a tick, unless it is due earlier. */
@@ -23,7 +26,12 @@ final class TimingWheel {
         long tick = Math.min(Math.max(timeNanos / MIN_TICK_NANOS, currentTick) + 1, currentTick + BUCKET_COUNT - 1);
         if (pod.dueTick < currentTick || tick < pod.dueTick) {
             pod.dueTick = tick;
-            getBucket(tick).add(pod);
+            int index = (int) (tick % BUCKET_COUNT);
+            int size = bucketSizes[index]++;
+            if (size == buckets[index].length) {
+                buckets[index] = Arrays.copyOf(buckets[index], 2 * size);
+            }
+            buckets[index][size] = pod;
         }
     }
 
@@ -37,17 +45,18 @@ final class TimingWheel {
         if (currentTick >= nowNanos / MIN_TICK_NANOS) {
             return false;
         }
-        ArrayDeque<Pod> bucket = getBucket(++currentTick);
-        for (Pod pod = bucket.poll(); pod != null; pod = bucket.poll()) {
+        int index = (int) (++currentTick % BUCKET_COUNT);
+        Pod[] bucket = buckets[index];
+        int size = bucketSizes[index];
+        bucketSizes[index] = 0;
+        for (int position = 0; position < size; position++) {
+            Pod pod = bucket[position];
             if (pod.dueTick == currentTick) {
                 pod.dueTick = currentTick - 1;
                 duePods.add(pod);
             }
         }
+        Arrays.fill(bucket, 0, size, null);
         return true;
-    }
-
-    private ArrayDeque<Pod> getBucket(long tick) {
-        return buckets.get((int) (tick % BUCKET_COUNT));
     }
 }

@@ -13,12 +13,10 @@ import io.ltq.fetch.cache.ResponseInterpreter.Content;
 import io.ltq.fetch.http.Body;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The ways in which a waiter leaves its request: with a result, for another attempt, or back to its session. */
 final class WaiterOutcomes {
-    private static final Logger LOG = LoggerFactory.getLogger(WaiterOutcomes.class);
+
     private static final int MAX_RETRY_COUNT = 3;
 
     private final SchedulerHost host;
@@ -38,17 +36,15 @@ final class WaiterOutcomes {
         discardWaiter(waiter);
         FetchResult reported =
                 waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;
-        try {
-            if (!waiter.requester.isClosed()) {
-                waiter.requester.listener.onResult(
-                        waiter.requestId,
-                        reported instanceof FetchResult.Fetched document
-                                ? projectDocument(waiter, document)
-                                : reported);
-            }
-        } catch (RuntimeException e) {
-            // Other sessions wait for the same response, and the caller is in the middle of updating their pod.
-            LOG.error("A fetch listener failed", e);
+        if (waiter.requester.isClosed()) {
+            return;
+        }
+        FetchResult projected =
+                reported instanceof FetchResult.Fetched document ? projectDocument(waiter, document) : reported;
+        if (waiter.requester.isBatched) {
+            host.postResult(waiter.requester, waiter.requestId, projected, waiter.isUrgent());
+        } else {
+            waiter.requester.reportResult(waiter.requestId, projected);
         }
     }
 

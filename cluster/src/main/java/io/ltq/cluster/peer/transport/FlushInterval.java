@@ -13,12 +13,15 @@ import java.util.concurrent.TimeUnit;
 final class FlushInterval {
     private static final int MAX_FLUSHES_PER_SECOND = 3000;
 
+    /** The pods' loops read their responses at the start of a tick, and have passed most results on after this time. */
+    static final long PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
     private FlushInterval() {}
 
     /** Returns the time from {@code nowNanos} to the next flush. */
     static long getDelayNanos(int peerCount, long nowNanos) {
-        long intervalNanos = Math.max(
-                TICK_NANOS, Math.min(MAX_TICK_NANOS, TimeUnit.SECONDS.toNanos(peerCount) / MAX_FLUSHES_PER_SECOND));
-        return intervalNanos - Math.floorMod(nowNanos, intervalNanos);
+        long tickCount = Math.round((double) TimeUnit.SECONDS.toNanos(peerCount) / MAX_FLUSHES_PER_SECOND / TICK_NANOS);
+        long intervalNanos = Math.min(MAX_TICK_NANOS, Math.max(1, tickCount) * TICK_NANOS);
+        return intervalNanos - Math.floorMod(nowNanos - PHASE_NANOS, intervalNanos);
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.cluster.peer.transport;
 
 import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.fetch.PacedEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,12 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 
 /**
- * Collects messages from any thread and writes them in batches on the channel's event loop. The sending thread encodes
- * its message, whose body is still in that core's cache, so the event loop receives only contiguous bytes.
+ * Collects a connection's messages and writes them in batches. Confined to the channel's event loop, except for {@link #addMessage}.
  *
  * <p>A message on a quiet connection is written at once. Each write starts a timer for the next {@link FlushInterval}, for
  * which later messages wait, so a busy connection is flushed once per interval and no sender wakes its event loop.
@@ -38,10 +37,6 @@ final class OutboundQueue {
     private final TransportContext context;
     private final Consumer<ByteBuf> batchListener;
 
-    /** Not a monitor: once contended, a monitor costs a table lookup per entry under compact object headers. */
-    private final ReentrantLock lock = new ReentrantLock();
-
-    // Guarded by lock.
     private final List<ByteBuf> buffers = new ArrayList<>();
     private final Queue<OutboundMessage> backlog = new ArrayDeque<>();
     private ByteBuf lastBuffer = Unpooled.EMPTY_BUFFER;
@@ -57,50 +52,41 @@ final class OutboundQueue {
         this.batchListener = batchListener;
     }
 
+    /** Thread-safe. The messages of one thread keep their order. */
     void addMessage(OutboundMessage message, FetchPriority priority) {
-        lock.lock();
-        try {
-            if (closed) {
-                message.onDiscarded();
-                return;
-            }
-            if (backlog.isEmpty() && tryReserveBuffer()) {
-                encodeMessage(message);
-            } else {
-                backlog.add(message);
-            }
-            hasForegroundMessage |= !priority.isBackground();
-            if (priority == FetchPriority.URGENT || !hasTimedFlush || !backlog.isEmpty()) {
-                requestFlush();
-            }
-        } finally {
-            lock.unlock();
+        boolean isUrgent = priority == FetchPriority.URGENT;
+        if (!channel.eventLoop().inEventLoop()) {
+            PacedEventLoop.postTask(channel.eventLoop(), () -> addMessage(message, priority), isUrgent);
+            return;
+        }
+        if (closed) {
+            message.onDiscarded();
+            return;
+        }
+        if (backlog.isEmpty() && tryReserveBuffer()) {
+            encodeMessage(message);
+        } else {
+            backlog.add(message);
+        }
+        hasForegroundMessage |= !priority.isBackground();
+        if (isUrgent || !hasTimedFlush || !backlog.isEmpty()) {
+            requestFlush();
         }
     }
 
     void requestFlush() {
-        lock.lock();
-        try {
-            if (!hasImmediateFlush) {
-                hasImmediateFlush = true;
-                channel.eventLoop().execute(() -> flushMessages(false));
-            }
-        } finally {
-            lock.unlock();
+        if (!hasImmediateFlush) {
+            hasImmediateFlush = true;
+            channel.eventLoop().execute(() -> flushMessages(false));
         }
     }
 
     /** Drops what has not been written, and all later messages. */
     void close() {
-        lock.lock();
-        try {
-            closed = true;
-            takeBuffers().forEach(ByteBuf::release);
-            backlog.forEach(OutboundMessage::onDiscarded);
-            backlog.clear();
-        } finally {
-            lock.unlock();
-        }
+        closed = true;
+        takeBuffers().forEach(ByteBuf::release);
+        backlog.forEach(OutboundMessage::onDiscarded);
+        backlog.clear();
     }
 
     private boolean tryReserveBuffer() {
@@ -134,22 +120,16 @@ final class OutboundQueue {
     }
 
     private void flushMessages(boolean isTimed) {
-        List<ByteBuf> batch;
-        lock.lock();
-        try {
-            if (isTimed) {
-                hasTimedFlush = false;
-                if (!hasForegroundMessage && ++unflushedIntervalCount < BACKGROUND_INTERVAL_COUNT) {
-                    scheduleFlush(context.time().getNanos());
-                    return;
-                }
-            } else {
-                hasImmediateFlush = false;
+        if (isTimed) {
+            hasTimedFlush = false;
+            if (!hasForegroundMessage && ++unflushedIntervalCount < BACKGROUND_INTERVAL_COUNT) {
+                scheduleFlush(context.time().getNanos());
+                return;
             }
-            batch = takeBatch();
-        } finally {
-            lock.unlock();
+        } else {
+            hasImmediateFlush = false;
         }
+        List<ByteBuf> batch = takeBatch();
         if (!batch.isEmpty()) {
             writeBatch(batch);
         }

@@ -15,10 +15,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -65,9 +65,8 @@ public final class PeerConnection extends ByteToMessageDecoder {
         return channel.alloc();
     }
 
-    /** Runs {@code task} on the event loop of this connection. */
-    public void runTask(Runnable task) {
-        channel.eventLoop().execute(task);
+    public EventExecutor getEventLoop() {
+        return channel.eventLoop();
     }
 
     /** Returns the duration of the peer's stall or of a slow round trip, or 0 if there is neither. */
@@ -100,10 +99,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
     @Override
     public void channelActive(ChannelHandlerContext handlerContext) {
         sendMessage(this::writeHello, FetchPriority.URGENT);
-        long intervalNanos = TICK_INTERVAL.toNanos();
-        Future<?> ticks = channel.eventLoop()
-                .scheduleWithFixedDelay(this::runTick, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
-        channel.closeFuture().addListener(closed -> ticks.cancel(false));
+        scheduleTick();
     }
 
     @Override
@@ -205,7 +201,18 @@ public final class PeerConnection extends ByteToMessageDecoder {
         Frames.endFrame(output, startIndex);
     }
 
+    /** The ticks of all connections fall on multiples of their period, so that they share a wake-up. */
+    private void scheduleTick() {
+        long intervalNanos = TICK_INTERVAL.toNanos();
+        long delayNanos = intervalNanos - Math.floorMod(context.time().getNanos(), intervalNanos);
+        channel.eventLoop().schedule(this::runTick, delayNanos, TimeUnit.NANOSECONDS);
+    }
+
     private void runTick() {
+        if (!channel.isOpen()) {
+            return;
+        }
+        scheduleTick();
         int silentTicks = silentTickCount + 1;
         silentTickCount = silentTicks;
         if (silentTicks > (handler == null ? HANDSHAKE_TIMEOUT : SILENCE_TIMEOUT).dividedBy(TICK_INTERVAL)) {

@@ -4,6 +4,7 @@ import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.PeerConfig;
+import io.ltq.fetch.PacedEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param <H> the handler of each established connection
  */
 public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
+
+    /** Each peer's packets arrive at another time, so a busy loop would otherwise wake thousands of times a second. */
+    private static final long POLL_INTERVAL_NANOS = FlushInterval.PHASE_NANOS / 2;
 
     private record Peer<H>(PeerConnection connection, H handler) {}
 
@@ -55,6 +59,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
         this.handlerFactory = handlerFactory;
         this.sockets = new PeerSockets(config, eventLoops);
         this.controlLoop = eventLoops.next();
+        eventLoops.forEach(loop -> PacedEventLoop.setPollInterval(loop, POLL_INTERVAL_NANOS));
     }
 
     /**

@@ -8,9 +8,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushIntervalTest {
     @ParameterizedTest
-    @CsvSource({"2, 7", "45, 2", "90, 17", "900, 7"})
-    void delaysFlushToNextMultipleOfIntervalThatGrowsWithThePeers(int peerCount, int expectedDelayMs) {
-        assertThat(FlushInterval.getDelayNanos(peerCount, MILLISECONDS.toNanos(43)))
+    @CsvSource({"2, 7", "59, 17", "90, 27", "900, 37"})
+    void delaysFlushToThePhaseOfAnIntervalThatGrowsWithThePeers(int peerCount, int expectedDelayMs) {
+        assertThat(FlushInterval.getDelayNanos(peerCount, MILLISECONDS.toNanos(67)))
                 .isEqualTo(MILLISECONDS.toNanos(expectedDelayMs));
     }
 }

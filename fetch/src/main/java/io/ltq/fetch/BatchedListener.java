@@ -1,0 +1,18 @@
+package io.ltq.fetch;
+
+import io.ltq.engine.spi.FetchListener;
+import io.netty.util.concurrent.EventExecutor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A listener that gets its results in batches, on the event loop that has its state. The cache misses of a batch overlap, and
+ * no lock passes between cores per document.
+ */
+public interface BatchedListener extends FetchListener {
+    /** Returns null to get the batches on the fetcher's own loops. */
+    @Nullable
+    EventExecutor getEventLoop();
+
+    /** Reads what the result for {@code requestId} will need, and returns a value for a prefetcher. */
+    int loadState(int requestId);
+}
