@@ -1,20 +1,20 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readdir, readFile } from "node:fs/promises";
+import { readdir, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { EVENTS, refreshTokens, Session, type SessionTokenSet } from "@inrupt/solid-client-authn-node";
-import { LtqClient } from "@ltq/client";
+import { LtqClient, type QueryRequest } from "@ltq/client";
 import { createPodAccess, type DpopCredential } from "@ltq/solid";
 import type { Page } from "playwright-core";
-import { Feed } from "../feed-app/src/feed.js";
+import { createCursor, FEED_QUERY } from "../feed-app/src/posts.js";
 import { assertAccessible, launchBrowser } from "../system-tests/browser.js";
 import { startHttpServer } from "../typescript/test/mock-server.js";
 import { startDeployment, waitUntil } from "./deployment.js";
-import { FOLLOWER_POST_COUNT, PASSWORD } from "./solid-server.js";
+import { ERIN_POST_COUNT, FOLLOWER_POST_COUNT, PASSWORD } from "./solid-server.js";
 
-/** At 10 requests a second, the 60 posts of a feed take more than half of it, so each query needs a renewal. */
+/** At 10 requests a second, the 60 posts of a feed take more than half of it, so reading them needs a renewal. */
 const TOKEN_LIFETIME_SECONDS = 8;
 const PUBLIC_POSTS = ["hello from <b>carol</b>", "hello from bob"];
 const ALICES_FEED = [
@@ -57,17 +57,38 @@ async function clickConsentButton(page: Page, buttonName: string): Promise<void>
   await page.getByRole("button", { name: buttonName }).click();
 }
 
-async function openFeed(context: TestContext, userName: string): Promise<Page> {
+async function logIn(context: TestContext, userName: string): Promise<Page> {
   const page = await createPage(context);
   await page.goto(appUrl);
   await page.getByLabel("Your Solid provider").fill(solid.url);
   await page.getByRole("button", { name: "Log in" }).click();
   await logInAtProvider(page, userName);
-  assert.deepEqual(await waitForPosts(page), {
-    status: "Showing public posts only.",
-    posts: listPublicPosts(userName),
-  });
+  await page.getByLabel("Check for new posts").selectOption("never");
   return page;
+}
+
+async function openFeed(context: TestContext, userName: string): Promise<Page> {
+  const page = await logIn(context, userName);
+  assert.deepEqual(await waitForPosts(page), { status: "Showing public posts only.", posts: PUBLIC_POSTS });
+  return page;
+}
+
+/** Scrolls to the end of the feed, and waits until it has `expectedCount` final posts. */
+async function scrollToEnd(page: Page, expectedCount: number): Promise<string[]> {
+  await page.keyboard.press("End");
+  await page
+    .locator("#posts li")
+    .nth(expectedCount - 1)
+    .waitFor();
+  return (await waitForPosts(page)).posts;
+}
+
+/** Returns the paths requested of Erin's pod and Dave's container during `action`. A check of his token reads his profile. */
+async function recordPaths(action: () => Promise<unknown>): Promise<string[]> {
+  const initialCount = (await solid.listRequests("/")).length;
+  await action();
+  const requests = (await solid.listRequests("/")).slice(initialCount);
+  return requests.map(({ path }) => path).filter((path) => /^\/(dave\/public|erin)\//.test(path));
 }
 
 async function answerConsent(page: Page, buttonName: string): Promise<void> {
@@ -83,10 +104,6 @@ async function waitForPosts(page: Page): Promise<{ status: string | null; posts:
     .filter({ hasText: /\.$|^Failed/ })
     .textContent();
   return { status, posts: await page.locator("#posts p").allTextContents() };
-}
-
-function listPublicPosts(viewerName: string): string[] {
-  return PUBLIC_POSTS.filter((post) => !post.includes(viewerName));
 }
 
 async function countPostRequests(): Promise<number> {
@@ -146,25 +163,70 @@ test("a backend reads the feed with its user's session, whose token is renewed d
   await session.handleIncomingRedirect(...(await callback));
   const access = await createPodAccess(await tokens, refreshTokens);
 
-  const shown = { posts: [] as unknown[], status: "" };
   const client = new LtqClient({ servers: [ltqUrl], fetch: access.fetch, getPodCredential: access.getCredential });
-  await new Feed(client, {
-    showPosts: (rows) => (shown.posts = rows.map((row) => row.text?.value)),
-    showStatus: (text) => (shown.status = text),
-  }).loadFirstPage(session.info.webId ?? "");
+  const { status, rows } = await client
+    .streamQuery({
+      query: FEED_QUERY.replace(/LIMIT \d+/, "LIMIT 60"),
+      parameters: { viewer: { type: "uri", value: session.info.webId ?? "" }, ...createCursor() },
+      reachability: { rule: "demand" },
+      timeoutMs: 60_000,
+      fetchTimeoutMs: 20_000,
+    })
+    .collectResult();
 
-  assert.deepEqual(shown, { posts: ALICES_FEED.slice(0, 20), status: "Up to date." });
+  assert.deepEqual([status, rows.map((row) => row.text?.value)], ["complete", ALICES_FEED]);
   assert.ok((await countTokensSince(0)) > 1, "expected the pod to see a renewed token");
 });
 
-test("a user who follows nobody sees no private post, whether she refuses or grants access", async (context) => {
+test("a user who follows nobody sees no private post of others, whether she refuses or grants access", async (context) => {
   const page = await openFeed(context, "carol");
   await answerConsent(page, "Cancel");
   assert.match((await waitForPosts(page)).status ?? "", /no access was granted/);
 
   await answerConsent(page, "Authorize");
   await page.getByText("Up to date.").waitFor();
-  assert.deepEqual((await waitForPosts(page)).posts, listPublicPosts("carol"));
+  assert.deepEqual((await waitForPosts(page)).posts, [...PUBLIC_POSTS, "for nobody"]);
+});
+
+test("a user scrolls and posts with few requests, sees a friend's changes, and returns with prefetch", async (context) => {
+  const erinsPosts = Array.from({ length: ERIN_POST_COUNT }, (_, index) => `erin ${ERIN_POST_COUNT - 1 - index}`);
+  const page = await logIn(context, "dave");
+  assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: erinsPosts.slice(0, 20) });
+
+  const pagePaths = await recordPaths(() => scrollToEnd(page, 40));
+  assert.deepEqual(
+    pagePaths.filter((path) => !path.endsWith(".ttl")),
+    [],
+    "expected no profile or container request",
+  );
+  assert.ok(pagePaths.length <= 30, `expected at most 30 requests for 20 posts, got ${pagePaths.length}`);
+  assert.deepEqual(await scrollToEnd(page, ERIN_POST_COUNT), erinsPosts);
+  assert.equal(await page.getByRole("button", { name: "Older posts" }).isVisible(), false);
+
+  const ownPost = 'my "first" post \\ <b>é</b>';
+  const postPaths = await recordPaths(async () => {
+    await page.getByLabel("New post", { exact: true }).fill(ownPost);
+    await page.getByRole("button", { name: "Publish" }).click();
+    await page.getByText(ownPost).waitFor();
+    assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: [ownPost, ...erinsPosts] });
+  });
+  assert.deepEqual(
+    postPaths.map((path) => path.replace(/[\w-]+$/, "POST")),
+    ["/dave/public/", "/dave/public/POST"],
+  );
+
+  await page.getByLabel("Check for new posts").selectOption("every 2 seconds");
+  const file = await solid.addPost("erin/public", "breaking news");
+  await page.getByText("breaking news").waitFor();
+  assert.deepEqual((await waitForPosts(page)).posts, [ownPost, "breaking news", ...erinsPosts]);
+  await rm(file);
+  await page.getByText("breaking news").waitFor({ state: "detached" });
+  assert.deepEqual((await waitForPosts(page)).posts, [ownPost, ...erinsPosts]);
+
+  await page.reload();
+  assert.deepEqual((await waitForPosts(page)).posts, [ownPost, ...erinsPosts.slice(0, 19)]);
+  const requests = calls.map(({ body }) => JSON.parse(body || "{}") as Partial<QueryRequest>);
+  assert.ok(requests.findLast(({ prefetch }) => prefetch)?.prefetch?.includes(`${solid.url}erin/public/`));
 });
 
 test("a follower pages and refreshes her feed through expiring tokens and a crash", async (context) => {
@@ -173,20 +235,11 @@ test("a follower pages and refreshes her feed through expiring tokens and a cras
   await answerConsent(page, "Authorize");
   assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: ALICES_FEED.slice(0, 20) });
   await assertAccessible(page, "feed-app");
+  assert.deepEqual(await scrollToEnd(page, 40), ALICES_FEED.slice(0, 40));
+  assert.deepEqual(await scrollToEnd(page, 60), ALICES_FEED);
   assert.ok((await countTokensSince(initialCount)) > 1, "expected the pod to see a renewed token");
   const loadedCount = await countPostRequests();
   assert.ok(loadedCount - initialCount < FOLLOWER_POST_COUNT, "expected the demand rule to spare old posts");
-
-  for (const expectedCount of [40, 60]) {
-    await page.getByRole("button", { name: "Older posts" }).click();
-    await page
-      .locator("#posts li")
-      .nth(expectedCount - 1)
-      .waitFor();
-  }
-  assert.deepEqual((await waitForPosts(page)).posts, ALICES_FEED);
-  assert.equal(await page.getByRole("button", { name: "Older posts" }).isVisible(), false);
-  assert.equal(await countPostRequests(), loadedCount);
 
   const expiredAtMs = Date.now() + 1000 * TOKEN_LIFETIME_SECONDS;
   await waitUntil(() => Date.now() > expiredAtMs);
@@ -194,7 +247,7 @@ test("a follower pages and refreshes her feed through expiring tokens and a cras
   await page.getByRole("button", { name: "Refresh" }).click();
   await waitUntil(async () => (await countPostRequests()) > loadedCount);
   await killExecutor();
-  assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: ["news", ...ALICES_FEED.slice(0, 19)] });
+  assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: ["news", ...ALICES_FEED] });
 
   const storage = JSON.stringify([
     await page.context().storageState({ indexedDB: true }),

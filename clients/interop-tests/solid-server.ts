@@ -13,9 +13,13 @@ PREFIX solid: <http://www.w3.org/ns/solid/terms#>
 
 export const PASSWORD = "secret";
 export const FOLLOWER_POST_COUNT = 100;
+export const ERIN_POST_COUNT = 45;
 const USER_NAMES = ["alice", "bob", "carol"];
 
-/** A Community Solid Server with three users who know each other. Alice follows Bob, and nobody else follows anyone. */
+/**
+ * A Community Solid Server with three users who know each other. Alice follows Bob, and nobody else follows anyone.
+ * Dave knows only Erin, and both post only in public.
+ */
 export class SolidServer {
   readonly url: string;
   readonly #directory: string;
@@ -28,7 +32,7 @@ export class SolidServer {
 
   /** The process ends with this one, which holds its standard input. */
   async startProcess(tokenLifetimeSeconds: number): Promise<ChildProcess> {
-    const accounts = USER_NAMES.map((name) => ({
+    const accounts = [...USER_NAMES, "dave"].map((name) => ({
       email: `${name}@example.test`,
       password: PASSWORD,
       pods: [{ name }],
@@ -77,16 +81,29 @@ export class SolidServer {
     await this.addPost("carol/followers", "for nobody");
     await this.addPost("bob/public", "hello from bob");
     await this.addPost("carol/public", "hello from <b>carol</b>");
+    for (const [name, friend] of [
+      ["dave", "erin"],
+      ["erin", "dave"],
+    ] as const) {
+      await this.#writeTurtle(
+        `${name}/profile/card$.ttl`,
+        `<#me> solid:oidcIssuer </> ; foaf:name "${name}" ; foaf:knows </${friend}/profile/card#me> ; as:streams <../public/> .`,
+      );
+      await this.#grantRead(`${name}/profile`, "acl:agentClass foaf:Agent");
+      await this.#grantRead(`${name}/public`, "acl:agentClass foaf:Agent");
+    }
+    for (let index = 0; index < ERIN_POST_COUNT; index++) await this.addPost("erin/public", `erin ${index}`);
   }
 
-  /** Adds a post that is newer than all others. */
-  async addPost(container: string, content: string): Promise<void> {
+  /** Adds a post that is newer than all others that were added so, and returns its file. */
+  async addPost(container: string, content: string): Promise<string> {
     const modified = new Date(Date.UTC(2026, 0, 1, this.#postCount++));
     const file = await this.#writeTurtle(
       `${container}/${modified.toISOString().slice(0, 13)}.ttl`,
       `<> as:content "${content}" .`,
     );
     await utimes(file, modified, modified);
+    return file;
   }
 
   /** Returns the GET requests so far whose path starts with `pathPrefix`, each with a hash of its token. */
@@ -98,9 +115,12 @@ export class SolidServer {
       .map(([, , path = "", tokenHash = ""]) => ({ path, tokenHash }));
   }
 
+  /** The pod's owner may also add members. */
   #grantRead(container: string, readers: string): Promise<string> {
-    const rule = `<#readers> a acl:Authorization ; acl:accessTo <./> ; acl:default <./> ; acl:mode acl:Read ; ${readers} .`;
-    return this.#writeTurtle(`${container}/.acl`, rule);
+    const scope = "a acl:Authorization ; acl:accessTo <./> ; acl:default <./>";
+    const rules = `<#readers> ${scope} ; acl:mode acl:Read ; ${readers} .
+      <#owner> ${scope} ; acl:mode acl:Read, acl:Append ; acl:agent <../profile/card#me> .`;
+    return this.#writeTurtle(`${container}/.acl`, rules);
   }
 
   #writeTurtle(path: string, statements: string): Promise<string> {

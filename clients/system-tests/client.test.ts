@@ -18,7 +18,7 @@ const servers = cluster.nodes.map((node) => node.url);
 const client = new LtqClient({ servers, getToken: () => cluster.userToken, retryTimeoutMs: 120_000 });
 
 /** Streams the names "b" and "d" from one document, then "a" and "c" from one that is blocked until its release. */
-function streamNames(directory: string) {
+function streamNames(directory: string, previous?: string) {
   pod.putDocument(`/${directory}/list`, '<> :item <#b>, <#d>, <more#a>, <more#c> . <#b> :name "b" . <#d> :name "d" .');
   const releaseDocument = pod.putBlockedDocument(`/${directory}/more`, '<#a> :name "a" . <#c> :name "c" .');
   const stream = client.streamQuery({
@@ -26,6 +26,7 @@ function streamNames(directory: string) {
     podCredential: POD_CREDENTIAL,
     timeoutMs: 120_000,
     fetchTimeoutMs: 120_000,
+    previous,
   });
   return { stream, releaseDocument };
 }
@@ -70,8 +71,13 @@ test("a cancelled query ends as partial, and its manifest names the skipped docu
   ]);
 });
 
-test("a stream survives SIGKILL of the executing node, with its podCredential", async () => {
-  const { stream, releaseDocument } = streamNames("kill");
+test("a stream and a watch survive SIGKILL of the executing node, with their podCredential", async () => {
+  const watched = streamNames("watch");
+  watched.releaseDocument();
+  const result = await watched.stream.collectResult();
+  const update = result.watch({ intervalMs: 200 }).next();
+  // A query runs on the node of its `previous`, so the crash hits both.
+  const { stream, releaseDocument } = streamNames("kill", result.id);
   let killedNodeId: string | undefined;
   for await (const event of stream) {
     if (event.type !== "row" || event.offset !== 1 || !stream.id) continue;
@@ -90,4 +96,11 @@ test("a stream survives SIGKILL of the executing node, with its podCredential", 
   assert.equal(status.status, "complete");
   assert.notEqual(status.node, killedNodeId);
   assert.deepEqual((await client.getRows(stream.id, { start: 1, limit: 2 })).rows, stream.rows.slice(1, 3));
+
+  pod.putDocument("/watch/more", '<#a> :name "a" . <#c> :name "e" .');
+  const { addedRows, removedRows } = (await update).value;
+  assert.deepEqual(
+    [addedRows, removedRows].map((rows) => rows.map((row) => row.name?.value)),
+    [["e"], ["c"]],
+  );
 });

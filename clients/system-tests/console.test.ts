@@ -424,6 +424,30 @@ test("explains a failed document in a complete answer as speculative", async (co
   assert.match(await page.locator("#explanation").innerText(), /^Only speculative documents failed/);
 });
 
+test("shows when a query has settled, and which documents a rerun has reused", async (context) => {
+  pod.putDocument("/reuse", "<> :item <reuse-a#it>, <reuse-b#it> .");
+  pod.putDocument("/reuse-a", '<#it> :name "a" .');
+  const releaseDocument = pod.putBlockedDocument("/reuse-b", '<#it> :name "b" .');
+  const page = await openPage(context, browser, cluster.consoleUrl);
+  const query = `SELECT ?name { <${pod.url}/reuse> :item/:name ?name } ORDER BY ?name`;
+  await submitQuery(page, query, { "Reuse the last run": "600" });
+  await waitForLabel(page, "Settled");
+  assert.match(await page.locator("#statistics").innerText(), /Settled\s+\d/);
+  releaseDocument();
+  await waitForLabel(page, "Complete");
+
+  pod.putDocument("/reuse-a", '<#it> :name "new a" .');
+  pod.putDocument("/reuse-b", '<#it> :name "new b" .');
+  await submitQuery(page, query, { "Changed URLs": `${pod.url}/reuse-b` });
+  await page.getByRole("cell", { name: "new b" }).waitFor();
+  await waitForLabel(page, "Complete");
+  assert.deepEqual(await page.getByRole("cell").allTextContents(), ["a", "new b"]);
+  assert.match(await page.locator("#statistics").innerText(), /Reused\s+2\s/);
+  await page.getByRole("tab", { name: "Manifest" }).click();
+  await page.getByLabel("Filter by outcome").selectOption("reused");
+  await page.getByText("2 of 3 documents").waitFor();
+});
+
 test("does not call a partial ASK false, or warn of a satisfied LIMIT", async (context) => {
   pod.putDocument("/limit", '<> :item <#a>, <unneeded#b> . <#a> :name "a" .');
   context.after(pod.putBlockedDocument("/unneeded", ""));

@@ -1,84 +1,139 @@
-import type { Bindings, LtqClient } from "@ltq/client";
+import type { Bindings, LtqClient, QueryResult, QueryStream, RefreshOptions } from "@ltq/client";
+import { createCursor, FEED_QUERY, listOlderPosts, mergePosts, PAGE_SIZE } from "./posts.js";
 
-const PAGE_SIZE = 20;
-
-/** A container lists `dc:modified` for its members, so the `demand` rule fetches only the newest of them. */
-const FEED_QUERY = `
-PREFIX as: <https://www.w3.org/ns/activitystreams#>
-PREFIX dc: <http://purl.org/dc/terms/>
-PREFIX foaf: <http://xmlns.com/foaf/0.1/>
-PREFIX ldp: <http://www.w3.org/ns/ldp#>
-SELECT ?post ?name ?modified ?text {
-  ?viewer foaf:knows ?author .
-  ?author foaf:name ?name ; as:streams ?container .
-  ?container ldp:contains ?post .
-  ?post dc:modified ?modified ; as:content ?text .
-}
-ORDER BY DESC(?modified) LIMIT ${3 * PAGE_SIZE}`;
+/** After the user's own post, other pods may be shown as they were this long ago. The watch catches up. */
+const OWN_POST_REUSE_SECONDS = 300;
 
 export interface FeedView {
   showPosts(rows: readonly Bindings[], hasMore: boolean): void;
   showStatus(text: string): void;
 }
 
-/** One run of the feed's query, and the pages of its result. */
+/**
+ * A user's feed. Each query starts from the documents of an earlier one, and the client resumes it if a node fails.
+ * Invariant: one operation at a time replaces the first page; a new one aborts the previous, and so does `close`.
+ */
 export class Feed {
   readonly #client: LtqClient;
   readonly #view: FeedView;
-  readonly #controller = new AbortController();
-  #runningId: string | undefined;
-  #result: { id: string; rowCount: number } | undefined;
+  readonly #closeController = new AbortController();
+  #firstPageController = new AbortController();
+  #firstPage: QueryResult | undefined;
+  #lastPage: QueryResult | undefined;
   #rows: readonly Bindings[] = [];
+  #hasMore = false;
+  #isLoadingNextPage = false;
 
   constructor(client: LtqClient, view: FeedView) {
     this.#client = client;
     this.#view = view;
   }
 
-  /** Shows the first page as it takes shape. The client resumes by itself if a node fails. */
-  async loadFirstPage(webId: string): Promise<void> {
-    this.#view.showStatus("Loading…");
+  get isLoaded(): boolean {
+    return this.#firstPage !== undefined;
+  }
+
+  /** Shows the first page as it takes shape. `prefetch` is the result of `listReadUrls` on the last visit. */
+  async loadFirstPage(webId: string, prefetch: string[] = []): Promise<void> {
     const stream = this.#client.streamQuery(
       {
         query: FEED_QUERY,
-        parameters: { viewer: { type: "uri", value: webId } },
+        parameters: { viewer: { type: "uri", value: webId }, ...createCursor() },
         reachability: { rule: "demand" },
         previewRows: PAGE_SIZE,
         timeoutMs: 60_000,
         fetchTimeoutMs: 20_000,
-        maxAgeSeconds: 0,
+        retainDocuments: true,
+        prefetch,
       },
-      { signal: this.#controller.signal },
+      { signal: this.#replaceOperation() },
     );
-    for await (const event of stream) {
-      this.#runningId = event.type === "end" ? undefined : stream.id;
-      if (event.type === "preview") this.#view.showPosts(event.rows, false);
-      if (event.type === "end" && stream.id) {
-        this.#result = { id: stream.id, rowCount: event.rowCount };
-        this.#showRows(stream.rows.slice(0, PAGE_SIZE));
-        this.#view.showStatus(event.status === "complete" ? "Up to date." : describeGaps(event.reasons));
+    this.#showFirstPage(await this.#collectPage(stream));
+  }
+
+  async listReadUrls(): Promise<string[]> {
+    if (!this.#firstPage) return [];
+    const { documents } = await this.#client.getManifest(this.#firstPage.id, { outcomes: ["read"] });
+    return documents.map(({ url }) => url);
+  }
+
+  /** Requests only the page's own posts: profiles and containers are reused. */
+  async loadNextPage(): Promise<void> {
+    const lastRow = this.#rows.at(-1);
+    if (!this.#lastPage || !this.#hasMore || this.#isLoadingNextPage) return;
+    this.#isLoadingNextPage = true;
+    try {
+      const stream = this.#lastPage.loadNextPage(createCursor(lastRow), { signal: this.#closeController.signal });
+      const page = await this.#collectPage(stream);
+      // A refresh may have dropped the row that this page continues.
+      if (this.#rows.at(-1)?.post?.value === lastRow?.post?.value) {
+        this.#rows = mergePosts(this.#rows, page.rows);
+        this.#hasMore = page.rows.length === PAGE_SIZE;
       }
+      this.#showPage(page);
+    } finally {
+      this.#isLoadingNextPage = false;
     }
   }
 
-  /** Any node serves further pages from the query's log, without a request to a pod. */
-  async loadNextPage(): Promise<void> {
-    if (!this.#result) return;
-    const shownRows = this.#rows;
-    const options = { start: shownRows.length, limit: PAGE_SIZE, signal: this.#controller.signal };
-    const page = await this.#client.getRows(this.#result.id, options);
-    if (this.#rows === shownRows) this.#showRows([...shownRows, ...page.rows]);
+  /** Asks every pod again. */
+  async refreshFirstPage(options: RefreshOptions = {}): Promise<void> {
+    if (!this.#firstPage) return;
+    const stream = this.#firstPage.refresh({ ...options, signal: this.#replaceOperation() });
+    this.#showFirstPage(await this.#collectPage(stream));
   }
 
-  /** Stops the pending calls, and the query if it still runs. */
+  /** Requests only `container` and its new post. */
+  showOwnPost(container: string): Promise<void> {
+    return this.refreshFirstPage({ changed: [container], reuseSeconds: OWN_POST_REUSE_SECONDS });
+  }
+
+  /** Keeps the first page fresh until the next operation on it. Without `intervalMs`, it only ends the previous watch. */
+  async watchFirstPage(intervalMs: number | undefined): Promise<void> {
+    const signal = this.#replaceOperation();
+    if (!this.#firstPage || !intervalMs) return;
+    for await (const update of this.#firstPage.watch({ intervalMs, signal })) {
+      // The posts of a pod that has failed stay in view.
+      this.#showFirstPage(update, update.unconfirmedRows);
+    }
+  }
+
   close(): void {
-    this.#controller.abort();
-    if (this.#runningId) this.#client.cancelQuery(this.#runningId).catch(console.warn);
+    this.#closeController.abort();
   }
 
-  #showRows(rows: readonly Bindings[]): void {
-    this.#rows = rows;
-    this.#view.showPosts(rows, rows.length < (this.#result?.rowCount ?? 0));
+  #replaceOperation(): AbortSignal {
+    this.#firstPageController.abort();
+    this.#firstPageController = new AbortController();
+    return AbortSignal.any([this.#firstPageController.signal, this.#closeController.signal]);
+  }
+
+  /** Shows the previews of `stream`, and cancels its query if the stream does not end. */
+  async #collectPage(stream: QueryStream): Promise<QueryResult> {
+    this.#view.showStatus("Loading…");
+    try {
+      return await stream.collectResult((event) => {
+        if (event.type === "preview") this.#view.showPosts(mergePosts(this.#rows, event.rows), this.#hasMore);
+        if (event.type === "settled") this.#view.showStatus("Loaded, except for slow pods…");
+      });
+    } catch (error) {
+      if (stream.id) this.#client.cancelQuery(stream.id).catch(console.warn);
+      throw error;
+    }
+  }
+
+  #showFirstPage(page: QueryResult, keptRows: readonly Bindings[] = []): void {
+    const olderRows = listOlderPosts(this.#rows, page.rows);
+    if (olderRows.length === 0) this.#hasMore = page.rows.length === PAGE_SIZE;
+    this.#rows = mergePosts(olderRows, keptRows, page.rows);
+    this.#firstPage = page;
+    this.#showPage(page);
+  }
+
+  #showPage(page: QueryResult): void {
+    this.#lastPage = page;
+    this.#view.showPosts(this.#rows, this.#hasMore);
+    this.#view.showStatus(page.status === "complete" ? "Up to date." : describeGaps(page.reasons));
   }
 }
 

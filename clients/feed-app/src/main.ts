@@ -1,7 +1,8 @@
 import { Session } from "@inrupt/solid-client-authn-browser";
-import { LtqClient, LtqError, type Bindings } from "@ltq/client";
+import { LtqClient, type Bindings } from "@ltq/client";
 import { PodAccessError, requestPodAccess, type PodAccess } from "@ltq/solid";
 import { Feed, type FeedView } from "./feed.js";
+import { listContainers, publishPost } from "./publishing.js";
 
 /** The bundler substitutes the URLs of the cluster. */
 declare const LTQ_SERVERS: string[];
@@ -38,41 +39,82 @@ function showFeed(webId: string): void {
     fetch: session.fetch,
     getPodCredential: () => access?.getCredential(),
   });
-  const refreshFeed = () => {
+  const intervalSelect = getElement("interval") as HTMLSelectElement;
+  const watchFeed = () => feed?.watchFirstPage(Number(intervalSelect.value) || undefined);
+  const openFeed = async () => {
     feed?.close();
     feed = new Feed(client, view);
-    return feed.loadFirstPage(webId);
+    const urlsKey = `urls ${webId}`;
+    await feed.loadFirstPage(webId, JSON.parse(localStorage.getItem(urlsKey) ?? "[]") as string[]);
+    feed
+      .listReadUrls()
+      .then((urls) => localStorage.setItem(urlsKey, JSON.stringify(urls)))
+      .catch(console.warn);
   };
-  const addAction = (id: string, action: () => Promise<void> | undefined) => {
-    getElement(id).addEventListener("click", () => void action()?.catch(showError));
+  /** Each update of the first page ends the watch, which then continues from the new page. */
+  const updateFeed = (update: () => Promise<void> | undefined) => {
+    intervalSelect.disabled = true;
+    void Promise.resolve(update())
+      .catch((error: unknown) => {
+        if (isAbort(error)) throw error;
+        showError(error);
+      })
+      .then(() => {
+        intervalSelect.disabled = false;
+        return watchFeed();
+      })
+      .catch(showError);
   };
+  const loadNextPage = () => void feed?.loadNextPage().catch(showError);
 
-  addAction("grant", async () => {
-    access = await requestPodAccess({
+  getElement("grant").addEventListener("click", () => {
+    const options = {
       issuer: localStorage.getItem(ISSUER_KEY) ?? "",
       webId,
       redirectUrl: new URL("callback.html", location.href).href,
       client: { name: "Feed's query service" },
-    });
-    getElement("grant").hidden = true;
-    await refreshFeed();
+    };
+    requestPodAccess(options).then((grantedAccess) => {
+      access = grantedAccess;
+      getElement("grant").hidden = true;
+      updateFeed(openFeed);
+    }, showError);
   });
-  addAction("refresh", refreshFeed);
-  addAction("more", () =>
-    feed?.loadNextPage().catch((error: unknown) => {
-      // A result is kept for five minutes.
-      if (error instanceof LtqError && error.code === "query_not_found") return refreshFeed();
-      throw error;
-    }),
+  getElement("refresh").addEventListener("click", () =>
+    updateFeed(() => (feed?.isLoaded ? feed.refreshFirstPage() : openFeed())),
   );
-  addAction("logout", () => session.logout().then(() => location.reload()));
+  getElement("compose").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const container = (getElement("container") as HTMLSelectElement).value;
+    const input = getElement("text") as HTMLInputElement;
+    publishPost(session.fetch, container, input.value).then(() => {
+      input.value = "";
+      updateFeed(() => (feed?.isLoaded ? feed.showOwnPost(container) : openFeed()));
+    }, showError);
+  });
+  intervalSelect.addEventListener("change", () => void watchFeed()?.catch(showError));
+  getElement("more").addEventListener("click", loadNextPage);
+  new IntersectionObserver((entries) => entries.at(-1)?.isIntersecting && loadNextPage()).observe(getElement("more"));
+  getElement("logout").addEventListener("click", () => {
+    // The URLs of the last visit tell whom the user follows.
+    localStorage.clear();
+    session.logout().then(() => location.reload(), showError);
+  });
   getElement("viewer").textContent = webId;
   getElement("session").hidden = false;
-  refreshFeed().catch(showError);
+  updateFeed(openFeed);
+  listContainers(client, webId).then((containers) => {
+    getElement("container").replaceChildren(...containers.map((container) => new Option(container)));
+    getElement("compose").hidden = containers.length === 0;
+  }, showError);
+}
+
+function isAbort(error: unknown): boolean {
+  return error instanceof DOMException && error.name === "AbortError";
 }
 
 function showError(error: unknown): void {
-  if (error instanceof DOMException && error.name === "AbortError") return;
+  if (isAbort(error)) return;
   if (error instanceof PodAccessError) getElement("grant").hidden = false;
   view.showStatus(`Failed: ${error instanceof Error ? error.message : String(error)}`);
 }
