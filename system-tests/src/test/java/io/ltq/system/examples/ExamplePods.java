@@ -24,6 +24,7 @@ final class ExamplePods implements AutoCloseable {
             @prefix foaf: <http://xmlns.com/foaf/0.1/> .
             @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .
             @prefix ldp: <http://www.w3.org/ns/ldp#> .
+            @prefix as: <https://www.w3.org/ns/activitystreams#> .
             """;
 
     private final Map<String, String> documentsByPath = new ConcurrentHashMap<>();
@@ -61,6 +62,11 @@ final class ExamplePods implements AutoCloseable {
 
     void addTriples(String path, String turtle) {
         documentsByPath.merge(path, turtle + "\n", String::concat);
+    }
+
+    /** Requests for {@code path} then fail with status 500. */
+    void removeDocument(String path) {
+        documentsByPath.remove(path);
     }
 
     void addPost(String user, int number) {

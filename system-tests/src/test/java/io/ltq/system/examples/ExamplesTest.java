@@ -8,6 +8,7 @@ import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
+import io.ltq.api.QueryPriority;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.QueryStream;
 import io.ltq.api.RdfTerm;
@@ -15,6 +16,9 @@ import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.api.RowPage;
 import io.ltq.api.client.LtqClient;
+import io.ltq.api.client.QueryResult;
+import io.ltq.api.client.QueryWatch;
+import io.ltq.api.client.WatchUpdate;
 import io.ltq.system.fixture.Commands;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.TestCluster;
@@ -22,8 +26,10 @@ import io.ltq.system.harness.PromiseAssertions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -149,6 +155,97 @@ class ExamplesTest {
     }
 
     @Test
+    void nextPageAndOwnPostReuseDocuments() throws IOException {
+        pods.addTriples("/gina/profile", "<#me> sn:follows </hugo/profile#me> ; sn:posts <feed/> .");
+        pods.addTriples("/hugo/profile", "<#me> sn:posts <feed/> .");
+        pods.addContainedPost("gina", 1, FEED_START);
+        IntStream.rangeClosed(1, 22)
+                .forEach(number -> pods.addContainedPost("hugo", number, FEED_START.plusSeconds(number)));
+        // Without the cache, only reuse can spare a request.
+        QueryRequest.Builder request = createFeedRequest("gina", Instant.EPOCH, null)
+                .setMaxAgeSeconds(0)
+                .setRequired(null);
+        QueryResult page =
+                client.submitQuery(request.setRetainDocuments(true).build()).collectResult();
+
+        QueryResult nextPage =
+                page.loadNextPage(createCursor(page.rows().get(19))).collectResult();
+        assertThat(listTexts(nextPage.rows())).containsExactly("hugo 2", "hugo 1", "gina 1");
+        assertThat(nextPage.end().reusedCount()).isGreaterThanOrEqualTo(4);
+
+        pods.addContainedPost("gina", 2, FEED_START.plusSeconds(60));
+        QueryResult refreshed =
+                page.refresh(List.of(pods.getOrigin() + "/gina/feed/"), 300).collectResult();
+        assertThat(listTexts(refreshed.rows())).startsWith("gina 2", "hugo 22");
+        assertThat(client.getManifest(refreshed.id(), Outcome.READ, null).documents())
+                .filteredOn(entry -> entry.reused() == null && entry.speculative() == null)
+                .extracting(entry -> entry.url().replace(pods.getOrigin(), ""))
+                .containsExactlyInAnyOrder("/gina/feed/", "/gina/feed/2");
+    }
+
+    @Test
+    void watchTellsAFailedContainerFromARemovedPost() throws IOException {
+        pods.addTriples("/ivan/profile", "<#me> sn:posts <feed/> .");
+        pods.addContainedPost("ivan", 1, FEED_START);
+        QueryRequest request = createFeedRequest("ivan", Instant.EPOCH, null)
+                .setMaxAgeSeconds(0)
+                .build();
+
+        try (QueryWatch watch = client.submitQuery(request).collectResult().watch(Duration.ofMillis(100))) {
+            pods.removeDocument("/ivan/feed/");
+            WatchUpdate outage = watch.readUpdate();
+            assertThat(listTexts(outage.unconfirmedRows())).containsExactly("ivan 1");
+            assertThat(outage.removedRows()).isEmpty();
+
+            pods.addContainedPost("ivan", 2, FEED_START);
+            WatchUpdate recovery = watch.readUpdate();
+            assertThat(listTexts(recovery.addedRows())).containsExactly("ivan 2");
+            assertThat(listTexts(recovery.removedRows())).containsExactly("ivan 1");
+        }
+    }
+
+    @Test
+    void notificationsSpareOldOnesAndTheirCountReadsOnlyTheInbox() throws IOException {
+        pods.addTriples("/judy/profile", "<#me> ldp:inbox <feed/> .");
+        for (int number = 1; number <= 60; number++) {
+            pods.addContainedPost("judy", number, FEED_START.plusSeconds(number));
+            pods.addTriples("/judy/feed/" + number, "<> as:actor </bob/profile#me> ; as:object '" + number + "' .");
+        }
+        String pod = pods.getOrigin() + "/judy/";
+
+        RowPage newest = readFeed(
+                readRequest("notifications.rq", "judy").setParameters(Map.of("me", RdfTerm.ofIri(pod + "profile#me"))),
+                22);
+        RowPage count = readFeed(
+                readRequest("unread-count.rq", "judy")
+                        .setReachability(Reachability.ofRule(Reachability.Rule.NONE))
+                        .setParameters(Map.of(
+                                "inbox",
+                                RdfTerm.ofIri(pod + "feed/"),
+                                "lastSeen",
+                                createDateTime(FEED_START.plusSeconds(15).toString()))),
+                1);
+
+        assertThat(listValues(newest, "object")).startsWith("60").endsWith("41");
+        assertThat(listValues(count, "count")).containsExactly("45");
+    }
+
+    @Test
+    void threadHasNestedRepliesInABatchQuery() throws IOException {
+        pods.addTriples("/kim/post", "<#it> sn:reply </lee/reply#it> .");
+        pods.addTriples("/lee/reply", "<#it> dc:created '1' ; sn:text 'First' ; sn:reply </kim/reply#it> .");
+        pods.addTriples("/kim/reply", "<#it> dc:created '2' ; sn:text 'Second' .");
+
+        String queryId = runQuery(readRequest("thread.rq", "kim")
+                .setPriority(QueryPriority.BATCH)
+                .setParameters(Map.of("post", RdfTerm.ofIri(pods.getOrigin() + "/kim/post#it"))));
+
+        assertThat(listValues(client.getRows(queryId, 0, 20), "text", "parent"))
+                .map(row -> row.replace(pods.getOrigin(), ""))
+                .containsExactly("First /kim/post#it", "Second /lee/reply#it");
+    }
+
+    @Test
     void feedFailsWithoutItsBlockList() throws IOException {
         pods.addTriples("/frank/profile", "<#me> sn:blockList <failing#it> ; sn:follows </bob/profile#me> .");
 
@@ -219,19 +316,23 @@ class ExamplesTest {
     /** {@code lastRow} is that of the previous page, or null. */
     private static QueryRequest.Builder createFeedRequest(String user, Instant since, Map<String, RdfTerm> lastRow)
             throws IOException {
-        return readRequest("feed.rq", user)
-                .setRequired("sn:blockList")
-                .setParameters(Map.of(
-                        "me", RdfTerm.ofIri(pods.getOrigin() + "/" + user + "/profile#me"),
-                        "since", createDateTime(since.toString()),
-                        "until", lastRow == null ? createDateTime("9999-01-01T00:00:00Z") : lastRow.get("modified"),
-                        "lastPost",
-                                RdfTerm.ofLiteral(
-                                        lastRow == null
-                                                ? ""
-                                                : lastRow.get("post").value(),
-                                        null,
-                                        null)));
+        Map<String, RdfTerm> parameters = new HashMap<>(createCursor(lastRow));
+        parameters.put("me", RdfTerm.ofIri(pods.getOrigin() + "/" + user + "/profile#me"));
+        parameters.put("since", createDateTime(since.toString()));
+        return readRequest("feed.rq", user).setRequired("sn:blockList").setParameters(parameters);
+    }
+
+    private static Map<String, RdfTerm> createCursor(Map<String, RdfTerm> lastRow) {
+        String lastPost = lastRow == null ? "" : lastRow.get("post").value();
+        return Map.of(
+                "until",
+                lastRow == null ? createDateTime("9999-01-01T00:00:00Z") : lastRow.get("modified"),
+                "lastPost",
+                RdfTerm.ofLiteral(lastPost, null, null));
+    }
+
+    private static List<String> listTexts(List<Map<String, RdfTerm>> rows) {
+        return rows.stream().map(row -> row.get("text").value()).toList();
     }
 
     private static RdfTerm createDateTime(String text) {
