@@ -115,6 +115,7 @@ are less strict than they once were.
 - [Idempotency keys](idempotency-keys.md)
 - [Routing calls to queries](query-routing.md)
 - [Batching the event stream](event-batching.md)
+- [Refresh, next page and watch in the clients](client-refresh.md)
 - [The rows that the console shows and holds](console-rows.md)
 - [The cost of a JVM's first query](first-query.md)
 
