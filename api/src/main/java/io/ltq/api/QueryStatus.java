@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param status the label, once the query has ended
  * @param explanation the compiled rule and plan and, once the query has ended, its probe orders and timings
  * @param delay the time lost to the engine since the last takeover; null once only the log has the query
+ * @param criticalPath null before the end, and if an earlier release ended the query
  */
 public record QueryStatus(
         String id,
@@ -19,7 +20,8 @@ public record QueryStatus(
         int documentsRead,
         int documentsPending,
         @Nullable String explanation,
-        @Nullable QueryDelay delay) {
+        @Nullable QueryDelay delay,
+        @Nullable CriticalPath criticalPath) {
     /** A query is interrupted from the loss of its node until its user resumes it. */
     public enum State implements WireNamed {
         RUNNING,

@@ -14,6 +14,7 @@ import io.ltq.server.http.ForwardConnections;
 import io.ltq.server.http.Problems;
 import io.ltq.server.http.ResponseLimiter;
 import io.ltq.server.http.TlsOptions;
+import io.ltq.server.http.TraceParent;
 import io.ltq.server.sparql.SparqlEndpoint;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -195,6 +196,7 @@ final class ApiServer implements AutoCloseable {
                         "Location",
                         "Retry-After",
                         "Link",
+                        TraceParent.HEADER,
                         SparqlEndpoint.STATUS_HEADER,
                         SparqlEndpoint.QUERY_ID_HEADER))
                 .maxAgeSeconds(3600);
@@ -228,6 +230,10 @@ final class ApiServer implements AutoCloseable {
                 .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
                 .putHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
                 .putHeader("X-Content-Type-Options", "nosniff");
+        TraceParent traceParent = TraceParent.findHeader(routing.request());
+        if (traceParent != null) {
+            routing.response().putHeader(TraceParent.HEADER, traceParent.value());
+        }
         routing.addHeadersEndHandler(unused -> registry.counter(
                         "ltq.http.responses",
                         "status",

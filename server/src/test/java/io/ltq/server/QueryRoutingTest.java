@@ -87,6 +87,23 @@ class QueryRoutingTest {
     }
 
     @Test
+    void returnsValidTraceParentOnceAndCriticalPathFromAnyNode() {
+        String traceParent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+        Reply reply = executor.client().runQuery(ApiClient.selectValues("1"), "traceparent", traceParent);
+        assertThat(reply.getHeader("traceparent")).isEqualTo(traceParent);
+
+        String path = reply.getHeader("Location");
+        Reply status = peer.client().get(path, "traceparent", traceParent);
+        assertThat(status.headers().allValues("traceparent")).containsExactly(traceParent);
+        assertThat(status.getJson().at("/criticalPath/end/0/url").asText()).isEqualTo(FakePods.ORIGIN + "1");
+        for (String invalid :
+                List.of(traceParent + "-x", traceParent.replace("b7ad6b7169203331", "0".repeat(16)), "text")) {
+            assertThat(peer.client().get(path, "traceparent", invalid).getHeader("traceparent"))
+                    .isNull();
+        }
+    }
+
+    @Test
     void forwardsCallsToTheLiveExecutor() {
         OpenStream stream = executor.client().startHeldQuery(null);
         assertThat(peer.client().get(stream.path()).getJson().path("node").asText())

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.api.CriticalPath;
 import io.ltq.api.Manifest;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryDelay;
@@ -79,6 +80,10 @@ public interface QueryHandle {
 
     /** Describes the compiled rule and the plan and, after the end, the probe orders and where time went. */
     String getExplanation();
+
+    /** Returns null without an {@code End} event, and if an earlier release logged that. */
+    @Nullable
+    CriticalPath getCriticalPath();
 
     /** Estimates the heap that this query holds. After the end that is little more than its encoded results. */
     long getRetainedBytes();

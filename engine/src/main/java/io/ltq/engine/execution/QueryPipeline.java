@@ -1,6 +1,7 @@
 package io.ltq.engine.execution;
 
 import io.ltq.api.Completeness;
+import io.ltq.api.CriticalPath;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.IncompletePattern;
 import io.ltq.api.LtqException;
@@ -19,7 +20,7 @@ import io.ltq.engine.record.ManifestWriter;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.spi.DocumentFetcher;
-import io.ltq.engine.traversal.StragglerDetector;
+import io.ltq.engine.traversal.RequestTimes;
 import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.TraversalPlan;
 import io.ltq.engine.traversal.graph.DocumentTable;
@@ -96,6 +97,7 @@ final class QueryPipeline {
     private boolean hasEvaluatorWork = true;
     private boolean hasFoundRow;
     private boolean hasStartedTimers;
+    private int streamedRowCount;
     private long fullRoundCount;
     private long baseDeadlineNanos;
     private final DelayAccount delays;
@@ -141,8 +143,9 @@ final class QueryPipeline {
                 services.config().linkPriority(),
                 context.createFetchContext(),
                 logged.header().acceptedAtMillis(),
-                documents -> new StragglerDetector(
-                        documents, logged.dictionary(), services.podKeys(), startEpochMillis, settleMs),
+                startEpochMillis,
+                settleMs,
+                services.podKeys(),
                 refresh);
         SliceScheduler scheduler = context.scheduler();
         traversal = new Traversal(
@@ -195,6 +198,7 @@ final class QueryPipeline {
         }
         pacer.resumeBackgroundIfDue();
         if (traversal.hasWork()) {
+            traversal.setTime(timings.getElapsedMillis());
             traversal.runSteps(STEPS_PER_ROUND);
             timings.finishActivity(QueryTimings.Activity.TRAVERSAL);
             hasEvaluatorWork = true;
@@ -247,6 +251,7 @@ final class QueryPipeline {
         }
         if (phase == Phase.DRAINING && !hasWork()) {
             phase = Phase.CLOSING;
+            streamedRowCount = context.state().getRows().getSize();
             evaluator.closeInput();
             hasEvaluatorWork = true;
         }
@@ -317,7 +322,14 @@ final class QueryPipeline {
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()
                 + " steps, deadline extended by " + QueryTimings.formatMillis(engineDelayNanos) + "\n"
                 + timings.describeTimings();
-        return new QueryEnding(end, nowMillis, description, manifest.takeManifest());
+        RequestTimes times = traversal.getTimes();
+        List<CriticalPath.Step> endChain = times.findLastChain();
+        CriticalPath criticalPath = new CriticalPath(
+                rowCount > streamedRowCount
+                        ? endChain
+                        : times.findLastChain(context.committer().getLastRowDocuments()),
+                endChain);
+        return new QueryEnding(end, nowMillis, description, manifest.takeManifest(), criticalPath);
     }
 
     void close() {
@@ -449,7 +461,8 @@ final class QueryPipeline {
     }
 
     private boolean sendRequests() {
-        boolean hasUnsentRequests = traversal.sendRequests(timings.getElapsedMillis());
+        traversal.setTime(timings.getElapsedMillis());
+        boolean hasUnsentRequests = traversal.sendRequests();
         timings.finishActivity(QueryTimings.Activity.REQUESTS);
         if (traversal.hasOnlySpeculativeRequests()) {
             stopFetching(Reason.LIMIT_REACHED);

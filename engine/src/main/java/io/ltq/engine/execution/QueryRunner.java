@@ -213,7 +213,8 @@ final class QueryRunner implements QueryState.Control {
                 new QueryEvent.Failure(code, detail),
                 services.getTimeSource().getEpochMillis(),
                 context.timings().describeTimings(),
-                ByteArrays.EMPTY_ARRAY));
+                ByteArrays.EMPTY_ARRAY,
+                null));
     }
 
     private void commitEnding(QueryEnding newEnding) {

@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.api.CriticalPath;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.ManifestEntry;
@@ -259,6 +260,12 @@ final class QueryState implements QueryHandle {
     }
 
     @Override
+    public @Nullable CriticalPath getCriticalPath() {
+        QueryEnding current = ending;
+        return current == null ? null : current.criticalPath();
+    }
+
+    @Override
     public long getCpuNanos() {
         return snapshot.cpuNanos();
     }
@@ -290,7 +297,8 @@ final class QueryState implements QueryHandle {
                 ? 0
                 : Integer.BYTES * durableRowCount
                         + current.manifest().length
-                        + current.executionDescription().length();
+                        + current.executionDescription().length()
+                        + current.countPathCharacters();
         return headerBytes + rows.getRetainedBytes() + newSnapshot.workingBytes() + endingBytes;
     }
 

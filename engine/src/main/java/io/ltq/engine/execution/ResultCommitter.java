@@ -49,6 +49,7 @@ final class ResultCommitter implements RowSink {
 
     private final BitSet supportingDocuments = new BitSet();
     private final IntArrayList unpinnedDocuments = new IntArrayList();
+    private final IntArrayList lastRowDocuments = new IntArrayList();
     private final Queue<PinnedDocument> unwrittenPins = new ArrayDeque<>();
     private RecordWriter writer;
     private boolean isCommitting;
@@ -82,8 +83,10 @@ final class ResultCommitter implements RowSink {
         }
         rows.addRow(rank, terms);
         writer.writeRow(rank, terms, sortKey);
+        lastRowDocuments.clear();
         for (int position = 0; position < documentIndexes.size(); position++) {
             addSupportingDocument(documentIndexes.getInt(position));
+            lastRowDocuments.add(documentIndexes.getInt(position));
         }
     }
 
@@ -183,6 +186,11 @@ final class ResultCommitter implements RowSink {
     /** Returns whether an append has failed, which means that this executor has lost the query. */
     boolean hasFailed() {
         return hasFailed;
+    }
+
+    /** Returns the indexes of the documents that support the last row. */
+    IntList getLastRowDocuments() {
+        return lastRowDocuments;
     }
 
     int getPendingBytes() {

@@ -14,6 +14,7 @@ final class RecordFormat {
     static final int PIN = 4;
     static final int ENDING = 5;
     static final int REUSE = 6;
+    static final int CRITICAL_PATH = 7;
 
     private RecordFormat() {}
 }

@@ -2,6 +2,7 @@ package io.ltq.engine.record;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
+import io.ltq.api.CriticalPath;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
@@ -28,6 +29,7 @@ public final class RecordReader {
     private long pinnedTripleBytes;
     private byte[] lastDefinedTerm = ByteArrays.EMPTY_ARRAY;
     private @Nullable QueryHeader header;
+    private @Nullable CriticalPath criticalPath;
     private @Nullable QueryEnding ending;
     private boolean isOutdated;
     private boolean skipsTerms;
@@ -100,9 +102,14 @@ public final class RecordReader {
                 pinnedDocuments.add(
                         new PinnedDocument(readTerm(input), outcomeCodec.readOutcome(input), readTriples(input)));
             case RecordFormat.REUSE -> reusedEntries.put(readTerm(input), input.readSigned());
+            case RecordFormat.CRITICAL_PATH -> criticalPath = input.readJson(CriticalPath.class);
             case RecordFormat.ENDING ->
                 ending = new QueryEnding(
-                        input.readJson(QueryEvent.class), input.readSigned(), input.readString(), input.readBytes());
+                        input.readJson(QueryEvent.class),
+                        input.readSigned(),
+                        input.readString(),
+                        input.readBytes(),
+                        criticalPath);
             default -> throw new IllegalArgumentException("unknown item tag " + tag + " in a log record");
         }
     }

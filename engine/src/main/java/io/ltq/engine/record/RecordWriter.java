@@ -67,6 +67,10 @@ public final class RecordWriter {
     }
 
     public void writeEnding(QueryEnding ending) {
+        if (ending.criticalPath() != null) {
+            startItem(RecordFormat.CRITICAL_PATH);
+            output.writeJson(ending.criticalPath());
+        }
         startItem(RecordFormat.ENDING);
         output.writeJson(ending.event());
         output.writeSigned(ending.endedAtMillis());

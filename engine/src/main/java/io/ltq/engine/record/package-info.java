@@ -7,6 +7,7 @@
  * row      rank, terms, sort key
  * pin      URL, outcome and relevant triples of a document on which a row of this record depends
  * reuse    URL and fetch time of the next pin, if that document was reused
+ * path     JSON of the critical path, before the ending
  * ending   JSON of the end or error event, time, explanation, manifest; the last item of the log
  * </pre>
  *

@@ -42,18 +42,12 @@ public final class StragglerDetector {
 
     private boolean isDisabled;
 
-    /** {@code podKeys} maps a URL to the URL prefix of its pod, in any letter case. */
-    public StragglerDetector(
-            DocumentTable documents,
-            TermDictionary dictionary,
-            UnaryOperator<String> podKeys,
-            long startEpochMillis,
-            int settleMillis) {
+    StragglerDetector(TraversalPlan plan, DocumentTable documents, TermDictionary dictionary) {
         this.documents = documents;
         this.dictionary = dictionary;
-        this.podKeys = podKeys;
-        this.startEpochMillis = startEpochMillis;
-        this.settleMillis = settleMillis;
+        podKeys = plan.podKeys();
+        startEpochMillis = plan.startEpochMillis();
+        settleMillis = plan.settleMs();
     }
 
     /** {@code isEssential} if the document is never a straggler. */

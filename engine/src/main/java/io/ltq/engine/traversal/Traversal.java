@@ -67,6 +67,7 @@ public final class Traversal {
     private final DocumentLoader loader;
     private final RequestPrioritizer prioritizer;
     private final StragglerDetector stragglers;
+    private final RequestTimes times;
     private final @Nullable QueryRefresh refresh;
     private final EvaluatorFeed feed;
     private final Int2ObjectMap<PinnedDocument> pinnedByUrlTerm = new Int2ObjectOpenHashMap<>();
@@ -80,6 +81,7 @@ public final class Traversal {
     private int nextSkipIndex;
     private int nextSupplierIndex;
     private long totalStepCount;
+    private int nowMillis;
 
     /**
      * Creates a traversal at its seeds.
@@ -103,7 +105,8 @@ public final class Traversal {
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         feed = new EvaluatorFeed(dictionary, documents, evaluator);
         prioritizer = new RequestPrioritizer(evaluator);
-        stragglers = plan.stragglerDetectors().apply(documents);
+        stragglers = new StragglerDetector(plan, documents, dictionary);
+        times = new RequestTimes(documents, dictionary, plan.startEpochMillis());
         refresh = plan.refresh();
         plan.rule().seeds().forEach(documents::addSeed);
         DemandRule guards = plan.rule().demand();
@@ -121,6 +124,11 @@ public final class Traversal {
                 ? null
                 : new DeferredDocuments(dictionary, documents, feed, projection.getFilter(), ruleSelectors);
         loader = new DocumentLoader(resources, plan.fetchContext(), projection, wakeUpAction, new RequestCloser());
+    }
+
+    /** Sets the time of the following steps and requests, in milliseconds since the query's start, from 1 on. */
+    public void setTime(int newMillis) {
+        nowMillis = newMillis;
     }
 
     /** Returns whether {@link #runSteps} has anything to do. Requests are sent only by {@link #sendRequests}. */
@@ -162,10 +170,8 @@ public final class Traversal {
      * Sends a batch of requests and returns whether more may be ready. It sends none while a document's links are only
      * partly extracted, because the frontier does not know yet whether that document is a hub. Background requests wait
      * until the responses to the others are processed.
-     *
-     * @param nowMillis see {@link StragglerDetector}
      */
-    public boolean sendRequests(int nowMillis) {
+    public boolean sendRequests() {
         if (loader.isBacklogged()) {
             return false;
         }
@@ -173,14 +179,14 @@ public final class Traversal {
         while (openedCount < REQUESTS_PER_BATCH
                 && !extractor.hasWork()
                 && !loader.isBacklogged()
-                && openNextRequest(nowMillis)) {
+                && openNextRequest()) {
             openedCount++;
         }
         int backgroundCount = loader.hasForegroundResults() || isBackgroundPaused()
                 ? 0
                 : Math.min(unsentBackgroundDocuments.size(), BACKGROUND_REQUESTS_PER_BATCH);
         for (int count = 0; count < backgroundCount && !loader.isBacklogged(); count++) {
-            requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND, nowMillis);
+            requestDocument(unsentBackgroundDocuments.remove(), FetchPriority.BACKGROUND);
         }
         if (openedCount + backgroundCount > 0) {
             loader.flushRequests();
@@ -196,6 +202,10 @@ public final class Traversal {
     /** Returns whether requests that count as open wait for a later batch. */
     public boolean hasUnsentRequests() {
         return !unsentBackgroundDocuments.isEmpty();
+    }
+
+    public RequestTimes getTimes() {
+        return times;
     }
 
     public StragglerDetector getStragglers() {
@@ -349,6 +359,7 @@ public final class Traversal {
         return getDocumentBytes()
                 + loader.getRetainedBytes()
                 + stragglers.getRetainedBytes()
+                + times.getRetainedBytes()
                 + (refresh == null ? 0 : refresh.getRetainedBytes());
     }
 
@@ -379,7 +390,7 @@ public final class Traversal {
         return stepCount;
     }
 
-    private boolean openNextRequest(int nowMillis) {
+    private boolean openNextRequest() {
         Document document = frontier.openRequest();
         if (document == null) {
             return false;
@@ -390,17 +401,18 @@ public final class Traversal {
         if (priority == FetchPriority.BACKGROUND) {
             unsentBackgroundDocuments.add(document);
         } else {
-            requestDocument(document, priority, nowMillis);
+            requestDocument(document, priority);
         }
         return true;
     }
 
-    private void requestDocument(Document document, FetchPriority priority, int nowMillis) {
+    private void requestDocument(Document document, FetchPriority priority) {
         boolean isSeed = isSeedDocument(document);
         boolean isChanged = refresh != null
                 && refresh.declareDocument(
                         document.getUrlTerm(), required.getIndexes().contains(document.getIndex()), isSeed);
         stragglers.openRequest(document.getIndex(), nowMillis, isSeed || isChanged);
+        times.openRequest(document.getIndex(), nowMillis);
         OutgoingLinks links = priority.isNearSeed() && mayHintLinks() ? extractor.findCertainLinks(document) : null;
         if (links != null) {
             loader.hintLinks(document.getUrlTerm(), links, RequestPrioritizer.chooseLinkPriority(document));
@@ -458,8 +470,12 @@ public final class Traversal {
 
     private void skipDocument(Document document, StopOutcomes outcomes) {
         if (!document.isSettled()) {
-            DocumentOutcome outcome =
-                    loader.isRequested(document.getIndex()) ? outcomes.requested() : outcomes.unrequested();
+            boolean isRequested = loader.isRequested(document.getIndex());
+            DocumentOutcome outcome = isRequested ? outcomes.requested() : outcomes.unrequested();
+            // The end did not wait for a request that the answer no longer needed.
+            if (isRequested && outcome.reason() != Reason.LIMIT_REACHED) {
+                times.closeRequest(document.getIndex(), nowMillis);
+            }
             documents.settleDocument(document, outcome, IntArrays.EMPTY_ARRAY);
             required.onDocumentSettled(document);
         }
@@ -511,6 +527,7 @@ public final class Traversal {
             frontier.closeRequest(document, outcome.kind());
             prioritizer.closeRequest(document);
             stragglers.closeRequest(document.getIndex(), outcome);
+            times.closeRequest(document.getIndex(), nowMillis);
         }
     }
 }

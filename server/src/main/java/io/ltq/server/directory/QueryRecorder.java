@@ -1,5 +1,6 @@
 package io.ltq.server.directory;
 
+import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
@@ -11,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
+import org.slf4j.spi.LoggingEventBuilder;
 
 /** Writes a log line and metrics for each change of a query's state. Neither names a user, a pod or a credential. */
 public final class QueryRecorder {
@@ -105,13 +108,25 @@ public final class QueryRecorder {
             delayTimers.forEach((delayCause, timer) ->
                     timer.record(delay.msByCause().getOrDefault(delayCause, 0L), TimeUnit.MILLISECONDS));
         }
-        logger.atInfo()
+        LoggingEventBuilder line = logger.atInfo()
                 .addKeyValue("query_id", query.getIdPrefix())
                 .addKeyValue("outcome", outcome)
                 .addKeyValue("cause", cause)
                 .addKeyValue("row_count", query.getRowCount())
                 .addKeyValue("documents_read", query.getProgress().documentsRead())
-                .addKeyValue("duration_ms", duration.toMillis())
-                .log("Query stopped");
+                .addKeyValue("duration_ms", duration.toMillis());
+        CriticalPath path = query.getCriticalPath();
+        if (path != null) {
+            line = line.addKeyValue("end_path_ms", formatChain(path.end()))
+                    .addKeyValue("last_row_path_ms", formatChain(path.lastRow()));
+        }
+        line.log("Query stopped");
+    }
+
+    /** Gives the times of each step as {@code engine/permit/pod}, without its URL. */
+    private static String formatChain(List<CriticalPath.Step> steps) {
+        return steps.stream()
+                .map(step -> step.engineMs() + "/" + step.permitMs() + "/" + step.podMs())
+                .collect(Collectors.joining(","));
     }
 }

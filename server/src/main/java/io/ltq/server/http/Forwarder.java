@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 /** Forwards calls to the forward port of other nodes, which verify the caller's token again. Thread-safe. */
 public final class Forwarder {
     private static final List<String> REQUEST_HEADERS = List.of(
-            "Authorization", "Accept", "Content-Type", "Last-Event-ID", "Idempotency-Key", PodCredential.HEADER_NAME);
+            "Authorization",
+            "Accept",
+            "Content-Type",
+            "Last-Event-ID",
+            "Idempotency-Key",
+            TraceParent.HEADER,
+            PodCredential.HEADER_NAME);
 
     private final ForwardConnections connections;
     private final Membership membership;

@@ -8,6 +8,7 @@ import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ContentNegotiation;
 import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.ResponsePump;
+import io.ltq.server.http.TraceParent;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.util.List;
@@ -37,6 +38,7 @@ final class EventSource implements ResponsePump.Source {
 
     /** As {@link #streamEvents}, but throws {@code unavailable} if the node has no room for another stopped query. */
     static Future<Void> resumeEvents(ApiCall call, QueryHandle query, int offset) {
+        TraceParent.logQuery(call, query);
         if (!query.getStopFuture().isDone()) {
             return streamEvents(call, query, offset);
         }

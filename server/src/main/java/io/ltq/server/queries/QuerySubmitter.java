@@ -17,6 +17,7 @@ import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.http.IndeterminateCallException;
+import io.ltq.server.http.TraceParent;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.Objects;
@@ -158,7 +159,9 @@ public final class QuerySubmitter {
         private Future<Void> submitLocally() {
             return call.retryWhileUnavailable(
                             readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
-                            () -> startQuery().compose(responder))
+                            () -> startQuery()
+                                    .onSuccess(query -> TraceParent.logQuery(call, query))
+                                    .compose(responder))
                     .<Void>mapEmpty()
                     .recover(failure -> Future.failedFuture(
                             indeterminateFailure != null && Failures.hasCode(failure, ErrorCode.BUSY)

@@ -85,7 +85,8 @@ public final class QueryViews {
                 progress.documentsRead(),
                 progress.documentsPending(),
                 query.getExplanation(),
-                query.getDelay());
+                query.getDelay(),
+                query.getCriticalPath());
     }
 
     static Predicate<ManifestEntry> parseManifestFilter(Parameters parameters) {
