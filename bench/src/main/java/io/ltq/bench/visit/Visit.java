@@ -15,6 +15,7 @@ import io.ltq.bench.visit.VisitStep.Kind;
 import io.ltq.simulator.record.ControlClient;
 import io.ltq.simulator.world.AddedPost;
 import io.ltq.simulator.world.QueryShape;
+import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
@@ -149,10 +150,15 @@ public final class Visit {
 
     /** Takes the URLs from the world's model, because a real earlier query would leave its documents in the caches. */
     private List<String> listEarlierUrls() {
+        long earlierEpochMillis = opening.scheduledEpochMillis() - ABSENCE.toMillis();
+        // A user whose own pod was failing saw no page, and keeps the list of the visit before.
+        while (!Workload.canSendQuery(world, opening.viewer(), earlierEpochMillis)) {
+            earlierEpochMillis -= ABSENCE.toMillis();
+        }
         Submission earlier = new Submission(
                 opening.viewer(),
                 QueryShape.FEED,
-                opening.scheduledEpochMillis() - ABSENCE.toMillis(),
+                earlierEpochMillis,
                 createRequest()
                         .setParameters(Map.of(
                                 QueryShape.UNTIL_PARAMETER,

@@ -38,14 +38,18 @@ public final class Workload {
     public WorkloadQuery sampleQuery(QueryShape shape, RandomGenerator random, long epochMillis) {
         for (int drawCount = 0; drawCount < MAX_DRAW_COUNT; drawCount++) {
             int viewer = (int) ((activity.getRank(random.nextDouble()) + 1) * PERMUTATION_PRIME % world.getPodCount());
-            if (isEligible(shape, viewer)
-                    && world.getHealth(viewer, epochMillis) == PodHealth.WORKING
-                    && world.getHealth(viewer, epochMillis + SEED_READ_MILLIS) == PodHealth.WORKING) {
+            if (isEligible(shape, viewer) && canSendQuery(world, viewer, epochMillis)) {
                 return createQuery(shape, viewer);
             }
         }
         throw new IllegalArgumentException("no viewer can send the query " + shape.getWireName()
                 + " in a world with the variants " + world.getSettings().variants());
+    }
+
+    /** Returns whether the pod of {@code viewer} works while a query from {@code epochMillis} reads its seed. */
+    public static boolean canSendQuery(World world, int viewer, long epochMillis) {
+        return world.getHealth(viewer, epochMillis) == PodHealth.WORKING
+                && world.getHealth(viewer, epochMillis + SEED_READ_MILLIS) == PodHealth.WORKING;
     }
 
     public WorkloadQuery createQuery(QueryShape shape, int viewer) {
