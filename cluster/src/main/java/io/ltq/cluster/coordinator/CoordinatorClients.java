@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorClients {
 
     /**
-     * One reply lists all ledgers. The client's default limit of 1 MB holds 45,000, and a larger reply closes its
-     * connection. This one holds 11 million, and still rejects a TLS record or an HTTP status line read as a length.
+     * One reply lists all ledgers, or has all heartbeats. The client's default limit of 1 MB holds 45,000 ledgers, and a
+     * larger reply closes its connection. This one holds 11 million, and still rejects a TLS record or an HTTP status line read as a length.
      */
     private static final int MAX_REPLY_BYTES = 256 << 20;
 
@@ -66,11 +66,9 @@ public final class CoordinatorClients {
 
     /** Returns a started client, which connects in the background and retries an operation for one session timeout. */
     public CuratorFramework createCurator() {
-        ZKClientConfig config = new ZKClientConfig();
-        config.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         int timeoutMs = (int) ClusterTimes.COORDINATOR_TIMEOUT.toMillis();
         CuratorFramework client = CuratorFrameworkFactory.builder()
-                .zkClientConfig(config)
+                .zkClientConfig(createClientConfig())
                 .connectString(getConnectString())
                 .ensembleTracker(false)
                 .sessionTimeoutMs(timeoutMs)
@@ -84,6 +82,13 @@ public final class CoordinatorClients {
 
     /** Returns a client for one session with the coordinator at {@code address}; it connects in the background. */
     public ZooKeeper createSession(CoordinatorAddress address, Watcher watcher) throws IOException {
-        return new ZooKeeper(address.toString(), (int) ClusterTimes.COORDINATOR_TIMEOUT.toMillis(), watcher);
+        return new ZooKeeper(
+                address.toString(), (int) ClusterTimes.COORDINATOR_TIMEOUT.toMillis(), watcher, createClientConfig());
+    }
+
+    private static ZKClientConfig createClientConfig() {
+        ZKClientConfig config = new ZKClientConfig();
+        config.setProperty(ZKConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
+        return config;
     }
 }

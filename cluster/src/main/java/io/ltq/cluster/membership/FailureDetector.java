@@ -4,11 +4,13 @@ import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.MemberState;
+import io.ltq.cluster.membership.view.Registration;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Silence is measured on a clock that advances only while the coordinators answer this node's own writes. An
  * election, a slow disk or a pause of this node therefore makes no member look silent.
  *
- * <p>Timeouts grow with the number of members that have failed recently or are silent now. Many failures at once more
+ * <p>Timeouts grow with the number of {@linkplain FailureGroups failures}, recent or suspected. Many failures at once more
  * likely mean overload than crashes, and each removal would add to that load. See journal/removal-damping.md.
  */
 final class FailureDetector {
     /** A removal before the lease expires is safe, because the view records the rest of the lease. */
     private static final int UNREACHABLE_RENEWAL_COUNT = 3;
 
-    private static final int MAX_TIMEOUT_FACTOR = 8;
+    static final int MAX_TIMEOUT_FACTOR = 8;
 
     /** A member's last heartbeat, which was written at least {@code durationNanos} ago. */
     record Silence(StoredHeartbeat lastHeartbeat, long durationNanos) {}
@@ -35,7 +37,6 @@ final class FailureDetector {
     private final MembershipConfig config;
     private final Map<Integer, Observation> observations = new HashMap<>();
     private final RecentEvents removals = new RecentEvents(Duration.ofSeconds(30));
-    private Set<Integer> lastReadIds = Set.of();
     private long availableNanos;
     private long lastResponseNanos;
 
@@ -57,31 +58,38 @@ final class FailureDetector {
         }
     }
 
-    void recordHeartbeats(ClusterView view, Map<Integer, StoredHeartbeat> heartbeats, long nowNanos) {
+    void recordHeartbeats(IntPredicate isMember, Map<Integer, StoredHeartbeat> heartbeats, long nowNanos) {
         heartbeats.forEach((id, stored) -> {
             Observation previous = observations.get(id);
             if (previous == null || stored.version() > previous.stored().version()) {
                 observations.put(id, new Observation(stored, nowNanos, availableNanos, previous != null));
             }
         });
-        observations.keySet().retainAll(Set.copyOf(view.listRegistrationIds()));
-        lastReadIds = heartbeats.keySet();
+        observations.keySet().removeIf(id -> !heartbeats.containsKey(id) || !isMember.test(id));
     }
 
-    /** Counts the members of {@code previous} that {@code next} lacks although they had not drained. */
+    /** Counts the failures among the members of {@code previous} that {@code next} lacks although they had not drained. */
     void recordViewChange(ClusterView previous, ClusterView next, long nowNanos) {
         Set<Integer> nextIds = Set.copyOf(next.listRegistrationIds());
-        previous.listRegistrations().stream()
-                .filter(member -> member.state() != MemberState.DRAINED && !nextIds.contains(member.id()))
-                .forEach(member -> removals.recordEvent(nowNanos));
+        List<Registration> removed = previous.listRegistrations().stream()
+                .filter(member -> !nextIds.contains(member.id()))
+                .toList();
+        FailureGroups.groupFailures(previous, removed).stream()
+                .filter(group -> group.stream().anyMatch(member -> member.state() != MemberState.DRAINED))
+                .forEach(group -> removals.recordEvent(nowNanos));
     }
 
-    /** Returns the heartbeats of the last read, by registration id. */
+    /** Returns the registrations in the last read. */
+    Set<Integer> getReadIds() {
+        return observations.keySet();
+    }
+
+    /** Returns a new map of the heartbeats of the last read, by registration id. */
     Map<Integer, Heartbeat> getCurrentHeartbeats() {
-        return observations.entrySet().stream()
-                .filter(entry -> lastReadIds.contains(entry.getKey()))
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().stored().heartbeat()));
+        Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+        observations.forEach(
+                (id, observation) -> heartbeats.put(id, observation.stored().heartbeat()));
+        return heartbeats;
     }
 
     /** Returns whether this node has seen the member renew its lease. */
@@ -90,14 +98,31 @@ final class FailureDetector {
         return observation != null && observation.renewed();
     }
 
-    /** Returns whether some member in the last read would be removed if it were unreachable. */
-    boolean hasOverdueMember() {
-        return countOverdueMembers() > 0;
+    /** Returns whether the member is in the last read and has missed enough renewals for a removal if it is unreachable. */
+    boolean isOverdue(int id) {
+        Observation observation = observations.get(id);
+        return observation != null && availableNanos - observation.atAvailableNanos() >= getUnreachableTimeoutNanos();
+    }
+
+    boolean isRenewing(int id) {
+        return hasRenewed(id) && !isOverdue(id);
+    }
+
+    /** Returns the members that are not known to renew. A new supervisor thus waits until it knows a failure's extent. */
+    List<List<Registration>> groupSuspectedMembers(ClusterView view) {
+        return FailureGroups.groupFailures(
+                view,
+                view.listRegistrations().stream()
+                        .filter(member -> !isRenewing(member.id()))
+                        .toList());
     }
 
     /** Returns the factor for all timeouts that lead to a removal: 1 for the first failure in a stable cluster. */
-    int getTimeoutFactor(long nowNanos) {
-        return Math.min(MAX_TIMEOUT_FACTOR, removals.countEvents(nowNanos) + Math.max(1, countOverdueMembers()));
+    int computeTimeoutFactor(ClusterView view, long nowNanos) {
+        return Math.min(
+                MAX_TIMEOUT_FACTOR,
+                removals.countEvents(nowNanos)
+                        + Math.max(1, groupSuspectedMembers(view).size()));
     }
 
     /**
@@ -105,24 +130,17 @@ final class FailureDetector {
      * {@code unreachable}. After an outage the timeout doubles, because members reconnect at different times.
      */
     @Nullable
-    Silence findSilence(int id, boolean unreachable, long nowNanos) {
+    Silence findSilence(int id, boolean unreachable, int timeoutFactor, long nowNanos) {
         Observation observation = observations.get(id);
-        if (observation == null || !lastReadIds.contains(id)) {
+        if (observation == null) {
             return null;
         }
         long timeoutNanos = unreachable
                 ? getUnreachableTimeoutNanos()
                 : config.removalTimeout().toNanos() * (observation.atAvailableNanos() < outageRecoveryNanos ? 2 : 1);
-        return availableNanos - observation.atAvailableNanos() >= timeoutNanos * getTimeoutFactor(nowNanos)
+        return availableNanos - observation.atAvailableNanos() >= timeoutNanos * timeoutFactor
                 ? new Silence(observation.stored(), nowNanos - observation.atNanos())
                 : null;
-    }
-
-    private int countOverdueMembers() {
-        return (int) observations.entrySet().stream()
-                .filter(entry -> lastReadIds.contains(entry.getKey())
-                        && availableNanos - entry.getValue().atAvailableNanos() >= getUnreachableTimeoutNanos())
-                .count();
     }
 
     private long getUnreachableTimeoutNanos() {

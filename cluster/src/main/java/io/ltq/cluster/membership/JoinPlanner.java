@@ -3,62 +3,64 @@ package io.ltq.cluster.membership;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.MemberState;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.fetch.FetchPolicy;
 import java.util.List;
 
-/** Decides whether a node may join. Its methods return the view unchanged while the node has to wait. */
-record JoinPlanner(Member self, FetchPolicy startupPolicy, MembershipConfig config) {
+/** Decides whether a node may join. */
+record JoinPlanner(Member self, FetchPolicy startupPolicy, MembershipConfig config, ProtocolRange peerProtocols) {
     /**
-     * Plans the first join of this process. A member that conflicts with it may be left over from a crash, so the node
-     * waits until that member has either been removed or has renewed its lease.
-     *
-     * @throws IllegalStateException if a running member has the same node id or another policy
+     * Returns the members that rule out the first join of this process. They may be left over from a crash, so the node
+     * waits until each has been removed, or one has renewed its lease.
      */
-    ClusterView planFirstJoin(ClusterView view, FailureDetector detector) {
-        List<Registration> others = view.listRegistrations().stream()
-                .filter(other -> !other.hasAddressOf(self))
+    List<Registration> listConflicts(ClusterView view) {
+        boolean newPolicy = hasNewPolicy(view);
+        Registration applicant = createApplicant(MemberState.JOINING);
+        return view.listRegistrations().stream()
+                .filter(other ->
+                        !other.hasAddressOf(self) && (newPolicy || JoinRequest.isIncompatible(applicant, other)))
                 .toList();
-        boolean newPolicy = !view.policy().policy().isEquivalentTo(startupPolicy)
+    }
+
+    /** Returns whether the first join of this process replaces the policy of {@code view}. */
+    boolean hasNewPolicy(ClusterView view) {
+        return !view.policy().policy().isEquivalentTo(startupPolicy)
                 && view.replacedPolicies().stream().noneMatch(startupPolicy::isEquivalentTo);
-        List<Registration> conflicts = others.stream()
-                .filter(other -> newPolicy || hasOwnNodeId(other))
-                .toList();
-        for (Registration conflict : conflicts) {
-            if (detector.hasRenewed(conflict.id())) {
-                throw new IllegalStateException(describeConflict(view, conflict));
-            }
-        }
-        if (!conflicts.isEmpty()) {
-            return view;
-        }
-        return addSelf(newPolicy ? view.withStartupPolicy(startupPolicy) : view, MemberState.JOINING);
     }
 
-    /** Plans the return of a removed node, unless another process has replaced it. */
-    ClusterView planRejoin(ClusterView view, MemberState state) {
-        boolean replaced =
-                view.listRegistrations().stream().anyMatch(other -> hasOwnNodeId(other) || other.hasAddressOf(self));
-        return replaced ? view : addSelf(view, state);
+    /** Returns whether a removed node may return: no process has replaced it, and no member is incompatible. */
+    boolean allowsRejoin(ClusterView view) {
+        Registration applicant = createApplicant(MemberState.JOINING);
+        return view.listRegistrations().stream()
+                .noneMatch(other -> other.hasAddressOf(self) || JoinRequest.isIncompatible(applicant, other));
     }
 
-    private ClusterView addSelf(ClusterView view, MemberState state) {
-        return view.withMember(
+    Registration createApplicant(MemberState state) {
+        return new Registration(
+                Registration.NO_ID,
                 self,
                 state,
                 config.lease().toNanos(),
                 config.getReducedLease().toNanos(),
-                config.getMaxInTransitCount());
+                config.getMaxInTransitCount(),
+                peerProtocols);
     }
 
-    private boolean hasOwnNodeId(Registration other) {
-        return other.member().nodeId().equals(self.nodeId());
-    }
-
-    private String describeConflict(ClusterView view, Registration conflict) {
-        if (hasOwnNodeId(conflict)) {
-            return "node id " + self.nodeId() + " is in use by the running node at "
-                    + conflict.member().url();
+    String describeConflict(ClusterView view, Registration conflict) {
+        Member other = conflict.member();
+        if (other.nodeId().equals(self.nodeId())) {
+            return "node id " + self.nodeId() + " is in use by the running node at " + other.url();
+        }
+        if (conflict.peerProtocols().equals(ProtocolRange.UNPUBLISHED)) {
+            return "the running node " + other.nodeId() + " at " + other.url()
+                    + " has a release before 0.4.0, whose peer protocol is incompatible with this node's:"
+                    + " stop all nodes, then start them with the new release";
+        }
+        if (!conflict.peerProtocols().overlaps(peerProtocols)) {
+            return "this node supports peer protocol " + peerProtocols + ", but the running node " + other.nodeId()
+                    + " at " + other.url() + " supports " + conflict.peerProtocols()
+                    + ": start a release that has a version in common with all members, or stop all nodes";
         }
         return "the pod options of this node, " + startupPolicy + ", differ from the running cluster's, "
                 + view.policy().policy()

@@ -60,9 +60,9 @@ final class LateRenewalDetector {
         return selfLate;
     }
 
-    /** Returns whether the last read found a late member while this node was timely. */
-    boolean hasLateMember() {
-        return !lateIds.isEmpty();
+    /** Returns whether the last read found registration {@code id} late while this node was timely. */
+    boolean isLate(int id) {
+        return lateIds.contains(id);
     }
 
     /** Returns whether registration {@code id} has been late for {@code timeoutFactor} times the timeout. */

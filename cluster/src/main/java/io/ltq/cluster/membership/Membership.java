@@ -4,6 +4,7 @@ import io.ltq.cluster.Member;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the cluster. Thread-safe; no method blocks. */
@@ -23,6 +24,11 @@ public interface Membership extends SendAuthority {
 
     /** Returns the policy under which URLs map to shards. No node has permits while nodes may map a URL differently. */
     FetchPolicy getPolicy();
+
+    /** Returns the highest version of the peer protocol that all members support; empty if unknown. Listeners see its changes. */
+    default OptionalInt findPeerProtocolVersion() {
+        return OptionalInt.empty();
+    }
 
     /** Returns whether this node is a member and holds an unexpired lease. */
     boolean hasLease();

@@ -1,43 +1,46 @@
 package io.ltq.cluster.membership;
 
+import static io.ltq.cluster.membership.view.Registration.NO_ID;
+
 import io.ltq.cluster.Member;
-import io.ltq.cluster.membership.ViewPlanner.Proposal;
+import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.balance.ShardDemand;
 import io.ltq.cluster.membership.balance.ShardPlanner;
 import io.ltq.cluster.membership.view.ClockDrift;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.Intent;
 import io.ltq.cluster.membership.view.MemberState;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
-import io.ltq.cluster.membership.view.RouteReport;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.RouteMonitor;
-import io.ltq.fetch.RouteMonitor.Scope;
-import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One node's membership as a state machine over a {@link ClusterStore} and a clock: it renews the lease, follows the
- * view and proposes changes to it. Every step is derived from the current view, so a failed or lost operation needs no
+ * view, asks the {@link Supervisor} for changes and acts as it when due. Every step is derived from the current view, so a failed or lost operation needs no
  * handling: the next tick plans it again.
  *
  * <p>Confined to the membership thread, except for {@link #hasSlowNetwork} and the getters.
  */
 final class MembershipProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipProtocol.class);
-    private static final int NO_REGISTRATION = -1;
+
+    /** Of the members that rule out a first join, this many are read. One that renews its lease decides. */
+    private static final int MONITORED_CONFLICT_COUNT = 3;
 
     /** The life cycle of the process, in order. */
     private enum Phase {
@@ -53,10 +56,9 @@ final class MembershipProtocol {
     private final TimeSource time;
     private final Consumer<ClusterView> viewListener;
     private final LeaseAuthority authority;
-    private final PartitionResolver partitions;
+    private final UnreachablePeers unreachablePeers = new UnreachablePeers();
     private final RejoinBackoff rejoinBackoff;
-    private final SlowNetworkDetector slowNetwork;
-    private final ClockSkewDetector clockSkew;
+    private final SelfDiagnosis diagnosis;
     private final ShardPlanner shardPlanner = new ShardPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
@@ -65,27 +67,24 @@ final class MembershipProtocol {
     private final AtomicLong removedMemberCount = new AtomicLong();
     private final AtomicLong rejoinCount = new AtomicLong();
     private Supplier<CompletableFuture<Void>> sendBarrier = CompletableFuture::new;
-    private FailureDetector detector;
-    private LateRenewalDetector lateRenewals;
-    private List<RouteFailureDetector> routeDetectors = List.of();
+    private Supervisor supervisor;
+    private SuccessionOrder order;
     private Phase phase = Phase.STARTING;
     private int acknowledgedLayoutVersion = -1;
-    private int lastRegistrationId = NO_REGISTRATION;
+    private int lastRegistrationId = NO_ID;
 
     MembershipProtocol(
             JoinPlanner joinPlanner, ClusterStore store, TimeSource time, Consumer<ClusterView> viewListener) {
         this.joinPlanner = joinPlanner;
         this.leaseNanos = joinPlanner.config().lease().toNanos();
-        this.partitions = new PartitionResolver(leaseNanos);
         this.rejoinBackoff = new RejoinBackoff(time.getNanos());
-        this.slowNetwork = new SlowNetworkDetector(time.getNanos());
-        this.clockSkew = new ClockSkewDetector(time.getNanos());
+        this.diagnosis = new SelfDiagnosis(time);
         this.store = store;
         this.time = time;
         this.viewListener = viewListener;
-        this.detector = new FailureDetector(joinPlanner.config(), time.getNanos());
-        this.lateRenewals = new LateRenewalDetector(joinPlanner.config(), time.getNanos());
+        this.supervisor = new Supervisor(joinPlanner.config(), shardPlanner, time.getNanos());
         ClusterView placeholder = ClusterView.createEmpty("", joinPlanner.startupPolicy());
+        this.order = new SuccessionOrder(placeholder, NO_ID);
         this.authority = new LeaseAuthority(
                 new PermitTable(placeholder, joinPlanner.self(), null, leaseNanos, time.getNanos()), time.getNanos());
     }
@@ -100,7 +99,7 @@ final class MembershipProtocol {
 
     /** A node that is slow from its start joins first, so that its start completes. */
     boolean hasSlowNetwork() {
-        return slowNetwork.isSelfSlow() && joined.isDone();
+        return diagnosis.hasSlowNetwork() && joined.isDone();
     }
 
     MembershipStatistics getStatistics() {
@@ -116,9 +115,7 @@ final class MembershipProtocol {
 
     /** {@code thread} must run its tasks on the membership thread. */
     void monitorRoutes(RouteMonitor monitor, Executor thread) {
-        routeDetectors = Stream.of(Scope.values())
-                .map(scope -> new RouteFailureDetector(monitor, scope, thread, time.getNanos()))
-                .toList();
+        diagnosis.monitorRoutes(monitor, thread);
     }
 
     CompletableFuture<Void> handOverPods() {
@@ -137,7 +134,7 @@ final class MembershipProtocol {
     }
 
     void reportUnreachable(Member member) {
-        partitions.recordUnreachable(member, time.getNanos());
+        unreachablePeers.recordUnreachable(member, time.getNanos());
     }
 
     void reportLoads(Map<Member, MemberLoad> loads) {
@@ -162,63 +159,75 @@ final class MembershipProtocol {
         handleSuccess(store.readView(), this::adoptView);
     }
 
-    /** A node that is not a member writes too: the rejection shows that the coordinators have a quorum. */
+    /** A node that is not a member checks its view instead: the response shows that the coordinators have a quorum. */
     private void renewLease() {
         PermitTable table = authority.getTable();
         ClusterView view = table.getView();
         Registration self = table.getSelf();
         long startNanos = time.getNanos();
-        Map<Scope, RouteReport> routeReports = new EnumMap<>(Scope.class);
-        routeDetectors.forEach(routes -> routes.addReport(routeReports));
-        Heartbeat heartbeat = new Heartbeat(
+        Heartbeat heartbeat = createHeartbeat(view, startNanos);
+        handleSuccess(
+                self == null ? store.checkView(view) : store.writeHeartbeat(view, self.id(), heartbeat), accepted -> {
+                    supervisor.getDetector().recordQuorumResponse(time.getNanos());
+                    supervisor.getLateRenewals().recordRenewal(startNanos, time.getNanos());
+                    diagnosis.recordRenewal(time.getNanos() - startNanos);
+                    if (accepted && self != null) {
+                        authority.extendLease(
+                                table,
+                                startNanos + leaseNanos - ClockDrift.computeMarginNanos(leaseNanos),
+                                time.getNanos());
+                    } else if (!accepted && view.equals(getView())) {
+                        // While the view keeps changing, a slow member might otherwise have no write accepted and look
+                        // silent.
+                        if (self != null) {
+                            store.writeUnleasedHeartbeat(view, self.id(), heartbeat.withUnknownLayout());
+                        }
+                        refreshView();
+                    }
+                });
+    }
+
+    private Heartbeat createHeartbeat(ClusterView view, long nowNanos) {
+        return new Heartbeat(
                 view.layout().version(),
                 acknowledgedLayoutVersion,
-                partitions.getUnreachableIds(view, startNanos),
-                lateRenewals.isSelfLate(),
-                slowNetwork.getRoundTripMillis(),
-                authority.isIdle(startNanos),
+                unreachablePeers.collectIds(view, supervisor.getPartitions().getPublicationDelayNanos(), nowNanos),
+                supervisor.getLateRenewals().isSelfLate(),
+                diagnosis.getRoundTripMillis(),
+                authority.isIdle(nowNanos),
                 time.getEpochMillis(),
-                routeReports);
-        handleSuccess(store.writeHeartbeat(view, self == null ? NO_REGISTRATION : self.id(), heartbeat), accepted -> {
-            detector.recordQuorumResponse(time.getNanos());
-            lateRenewals.recordRenewal(startNanos, time.getNanos());
-            slowNetwork.recordRenewal(time.getNanos() - startNanos);
-            if (accepted) {
-                authority.extendLease(
-                        table, startNanos + leaseNanos - ClockDrift.computeMarginNanos(leaseNanos), time.getNanos());
-            } else if (view.equals(getView())) {
-                // While the view keeps changing, a slow member might otherwise have no write accepted and look silent.
-                if (self != null) {
-                    store.writeUnleasedHeartbeat(view, self.id(), heartbeat.withUnknownLayout());
-                }
-                refreshView();
-            }
-        });
+                diagnosis.createRouteReports(),
+                getIntent());
+    }
+
+    /** As in {@link #hasSlowNetwork}, the node joins first. */
+    private Intent getIntent() {
+        return switch (phase) {
+            case STARTING, RUNNING -> joined.isDone() && diagnosis.shouldHandOverPods() ? Intent.DRAIN : Intent.SERVE;
+            case DRAINING -> Intent.DRAIN;
+            case STOPPED -> Intent.STOP;
+        };
     }
 
     private void readHeartbeats() {
         ClusterView view = getView();
-        List<Integer> ids = slowNetwork.needsAllHeartbeats()
-                        || clockSkew.needsAllHeartbeats()
-                        || routeDetectors.stream().anyMatch(RouteFailureDetector::needsAllHeartbeats)
-                ? view.listRegistrationIds()
-                : createPlanner()
-                        .selectMonitoredIds(
-                                routeDetectors.stream().anyMatch(RouteFailureDetector::hasUnreachableOrigins));
-        handleSuccess(store.readHeartbeats(view, ids), heartbeats -> {
+        Set<Integer> ids = new LinkedHashSet<>(supervisor.selectMonitoredIds(order));
+        ids.addAll(diagnosis.selectNextIds(order));
+        if (phase == Phase.STARTING) {
+            joinPlanner.listConflicts(view).stream()
+                    .limit(MONITORED_CONFLICT_COUNT)
+                    .map(Registration::id)
+                    .forEach(ids::add);
+        }
+        CompletableFuture<Map<Integer, StoredHeartbeat>> heartbeatRead = store.readHeartbeats(view, List.copyOf(ids));
+        CompletableFuture<List<JoinRequest>> requestRead = supervisor.isActive(order) && getSelfId() != NO_ID
+                ? store.readJoinRequests(view).exceptionally(failure -> List.of())
+                : CompletableFuture.completedFuture(List.of());
+        handleSuccess(heartbeatRead, heartbeats -> {
             if (isCurrentCluster(view)) {
-                detector.recordHeartbeats(getView(), heartbeats, time.getNanos());
-                Map<Integer, Heartbeat> current = detector.getCurrentHeartbeats();
-                int memberCount = getView().listRegistrations().size();
-                lateRenewals.recordHeartbeats(current, memberCount, time.getNanos());
-                slowNetwork.recordHeartbeats(current.values(), memberCount, time.getNanos());
-                Registration self = authority.getTable().getSelf();
-                int selfId = self == null ? NO_REGISTRATION : self.id();
-                clockSkew.recordHeartbeats(current, selfId, memberCount, time.getEpochMillis(), time.getNanos());
-                routeDetectors.forEach(
-                        routes -> routes.recordHeartbeats(current, selfId, memberCount, time.getNanos()));
-                Proposal removal = createPlanner().planRemoval();
-                submitProposal(removal != null ? removal : new Proposal(planOwnChanges()));
+                supervisor.recordHeartbeats(getView(), order, heartbeats, time.getNanos());
+                diagnosis.recordHeartbeats(supervisor.getDetector().getCurrentHeartbeats(), order, getSelfId());
+                handleSuccess(requestRead, requests -> submitProposal(planView(view, requests)));
             }
         });
     }
@@ -226,16 +235,16 @@ final class MembershipProtocol {
     private void adoptView(ClusterView view) {
         PermitTable previous = isCurrentCluster(view) ? authority.getTable() : null;
         if (previous == null) {
-            detector = new FailureDetector(joinPlanner.config(), time.getNanos());
-            lateRenewals = new LateRenewalDetector(joinPlanner.config(), time.getNanos());
+            supervisor = new Supervisor(joinPlanner.config(), shardPlanner, time.getNanos());
             acknowledgedLayoutVersion = -1;
         } else if (view.version() <= previous.getView().version()) {
             return;
         } else {
-            detector.recordViewChange(previous.getView(), view, time.getNanos());
+            supervisor.getDetector().recordViewChange(previous.getView(), view, time.getNanos());
         }
         PermitTable table = new PermitTable(view, joinPlanner.self(), previous, leaseNanos, time.getNanos());
         authority.setTable(table);
+        order = new SuccessionOrder(view, getSelfId());
         viewListener.accept(view);
         Registration self = table.getSelf();
         if (self != null) {
@@ -247,10 +256,13 @@ final class MembershipProtocol {
         if (view.layout().version() > acknowledgedLayoutVersion) {
             sendBarrier.get().thenRun(() -> acknowledgeLayout(view));
         }
+        if (previous == null) {
+            readHeartbeats();
+        }
     }
 
     private void recordRegistration(Registration self) {
-        if (lastRegistrationId != NO_REGISTRATION && lastRegistrationId != self.id()) {
+        if (lastRegistrationId != NO_ID && lastRegistrationId != self.id()) {
             rejoinCount.incrementAndGet();
         }
         lastRegistrationId = self.id();
@@ -266,53 +278,77 @@ final class MembershipProtocol {
         }
     }
 
-    private ClusterView planOwnChanges() {
-        Registration self = authority.getTable().getSelf();
-        if (self == null) {
-            return planJoin();
+    /** {@code requests} were read under {@code readView}. */
+    private Proposal planView(ClusterView readView, List<JoinRequest> requests) {
+        if (!isCurrentCluster(readView)) {
+            return new Proposal(getView());
         }
-        ClusterView view = policyUpdates.applyRequest(createPlanner().planMaintenance(shardPlanner));
-        return switch (phase) {
-            case STARTING, RUNNING ->
-                shouldHandOverPods() ? view.withDrainingMember(self.id()) : view.withServingMember(self.id());
-            case DRAINING -> view.withDrainingMember(self.id());
-            case STOPPED -> view.withoutStoppedMember(self.id(), authority.isIdle(time.getNanos()));
-        };
+        List<JoinRequest> admissible = JoinRequest.selectAdmissible(requests, getView());
+        requests.stream()
+                .filter(request -> !admissible.contains(request))
+                .forEach(obsolete -> store.deleteJoinRequest(readView, obsolete));
+        boolean isSupervisor = supervisor.isActive(order);
+        Proposal proposal = isSupervisor
+                ? supervisor.planView(authority.getTable(), admissible, collectUnreachableIds(), time.getNanos())
+                : new Proposal(getView());
+        if (!proposal.removalReasons().isEmpty()) {
+            return proposal;
+        }
+        return new Proposal(
+                getSelfId() == NO_ID ? planJoin(isSupervisor) : policyUpdates.applyRequest(proposal.view()));
     }
 
-    /** As in {@link #hasSlowNetwork}, the node joins first. */
-    private boolean shouldHandOverPods() {
-        return joined.isDone()
-                && (slowNetwork.isSelfSlow()
-                        || clockSkew.isSelfSkewed()
-                        || routeDetectors.stream().anyMatch(RouteFailureDetector::isSelfUnrouted));
-    }
-
-    private ClusterView planJoin() {
+    /** Asks the supervisor for the join. Without a healthy member this node is one, and returns the view with itself. */
+    private ClusterView planJoin(boolean isSupervisor) {
         ClusterView view = getView();
-        if (phase == Phase.STARTING) {
-            try {
-                return joinPlanner.planFirstJoin(view, detector);
-            } catch (IllegalStateException e) {
-                advancePhase(Phase.STOPPED);
-                joined.completeExceptionally(e);
-            }
+        if (!(phase == Phase.STARTING ? checkFirstJoin(view) : allowsRejoin(view))) {
+            return view;
         }
-        // A node whose peers or event loops still do not respond, or whose renewals are late, would only be removed
-        // again.
-        boolean recovered = acknowledgedLayoutVersion == view.layout().version()
-                && !lateRenewals.isSelfLate()
-                && partitions.getUnreachableIds(view, time.getNanos()).isEmpty();
-        return phase == Phase.STOPPED || !recovered || !rejoinBackoff.allowsRejoin(time.getNanos())
-                ? view
-                : joinPlanner.planRejoin(view, phase == Phase.DRAINING ? MemberState.DRAINED : MemberState.JOINING);
+        Registration applicant =
+                joinPlanner.createApplicant(phase == Phase.DRAINING ? MemberState.DRAINED : MemberState.JOINING);
+        boolean newPolicy = phase == Phase.STARTING && joinPlanner.hasNewPolicy(view);
+        if (isSupervisor) {
+            return (newPolicy ? view.withStartupPolicy(joinPlanner.startupPolicy()) : view)
+                    .withMembers(List.of(applicant));
+        }
+        if (!newPolicy) {
+            store.addJoinRequest(
+                    view,
+                    new JoinRequest(
+                            applicant, view.lastRegistrationId(), view.policy().version()));
+        }
+        return view;
+    }
+
+    /** Returns whether no member conflicts with this node, and fails the join if a running one does. */
+    private boolean checkFirstJoin(ClusterView view) {
+        List<Registration> conflicts = joinPlanner.listConflicts(view);
+        conflicts.stream()
+                .filter(conflict -> supervisor.getDetector().hasRenewed(conflict.id()))
+                .findFirst()
+                .ifPresent(conflict -> {
+                    advancePhase(Phase.STOPPED);
+                    joined.completeExceptionally(
+                            new IllegalStateException(joinPlanner.describeConflict(view, conflict)));
+                });
+        return conflicts.isEmpty();
+    }
+
+    /** A node whose peers or event loops still do not respond, or whose renewals are late, would only be removed again. */
+    private boolean allowsRejoin(ClusterView view) {
+        return phase != Phase.STOPPED
+                && acknowledgedLayoutVersion == view.layout().version()
+                && !supervisor.getLateRenewals().isSelfLate()
+                && collectUnreachableIds().isEmpty()
+                && rejoinBackoff.allowsRejoin(time.getNanos())
+                && joinPlanner.allowsRejoin(view);
     }
 
     private void submitProposal(Proposal proposal) {
         if (proposal.view().equals(getView())) {
             return;
         }
-        ClusterView next = proposal.view().withNextVersion();
+        ClusterView next = proposal.view().toSuccessorOf(getView());
         handleSuccess(store.replaceView(getView(), next, proposal.expectedHeartbeatVersions()), replaced -> {
             if (replaced) {
                 proposal.removalReasons().forEach(reason -> LOG.warn("Removed a member: {}", reason));
@@ -345,8 +381,13 @@ final class MembershipProtocol {
         }
     }
 
-    private ViewPlanner createPlanner() {
-        return new ViewPlanner(authority.getTable(), detector, lateRenewals, partitions, time.getNanos());
+    private Set<Integer> collectUnreachableIds() {
+        return unreachablePeers.collectIds(getView(), 0, time.getNanos());
+    }
+
+    private int getSelfId() {
+        Registration self = authority.getTable().getSelf();
+        return self == null ? NO_ID : self.id();
     }
 
     private ClusterView getView() {

@@ -1,30 +1,31 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.ClusterTimes;
-import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.cluster.membership.view.Registration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses whom to remove when members reach the coordinators but not each other. Members publish the peers they cannot
- * reach in their heartbeats; the member with the most broken connections goes, the newest on a tie. Confined to the
- * membership thread.
+ * reach in their heartbeats. The member with the most broken connections goes, the newest on a tie, and so on until none is
+ * left. Confined to the membership thread.
  */
 final class PartitionResolver {
-
-    private record ReportSeries(long firstNanos, long lastNanos) {}
-
-    private final Map<Member, ReportSeries> reports = new HashMap<>();
-
     private final long confirmationNanos;
+
+    /** By index among {@link #members}, the indexes of the members to which a connection is broken. */
+    private List<BitSet> brokenConnections = List.of();
+
+    private List<Registration> members = List.of();
+    private long firstReportNanos;
 
     /** A crashed member must be found silent first: a removal for a partition has to assume a fresh lease. */
     PartitionResolver(long leaseNanos) {
@@ -32,57 +33,63 @@ final class PartitionResolver {
         confirmationNanos = Math.max(ClusterTimes.CONNECT_TIMEOUT.toNanos(), 2 * leaseNanos);
     }
 
-    void recordUnreachable(Member member, long nowNanos) {
-        expireReports(nowNanos);
-        reports.merge(
-                member,
-                new ReportSeries(nowNanos, nowNanos),
-                (earlier, latest) -> new ReportSeries(earlier.firstNanos(), nowNanos));
+    /** Returns for how long a connection must be broken before a member publishes that. */
+    long getPublicationDelayNanos() {
+        return confirmationNanos / 2;
     }
 
-    Set<Integer> getUnreachableIds(ClusterView view, long nowNanos) {
-        expireReports(nowNanos);
-        return view.listRegistrations().stream()
-                .filter(registration -> reports.containsKey(registration.member()))
-                .map(Registration::id)
-                .collect(Collectors.toSet());
-    }
-
-    /** Returns the registration to remove, once a connection of this node has stayed broken. */
-    Optional<Registration> chooseMemberToRemove(
-            ClusterView view, Map<Integer, Heartbeat> heartbeats, int timeoutFactor, long nowNanos) {
-        expireReports(nowNanos);
-        Set<Integer> memberIds = Set.copyOf(view.listRegistrationIds());
-        if (view.listRegistrations().stream()
-                        .noneMatch(member -> isUnreachableFor(member, timeoutFactor * confirmationNanos))
-                || !heartbeats.keySet().equals(memberIds)) {
-            return Optional.empty();
+    /** Records one read of the {@code heartbeats} of all members that renew their leases, by registration id. */
+    void recordHeartbeats(ClusterView view, Map<Integer, Heartbeat> heartbeats, long nowNanos) {
+        if (!hasBrokenConnection()) {
+            firstReportNanos = nowNanos;
         }
-        Map<Integer, Set<Integer>> brokenConnections = new HashMap<>();
-        heartbeats.forEach((id, heartbeat) -> heartbeat.unreachableIds().stream()
-                .filter(memberIds::contains)
-                .forEach(peerId -> {
-                    brokenConnections
-                            .computeIfAbsent(id, key -> new HashSet<>())
-                            .add(peerId);
-                    brokenConnections
-                            .computeIfAbsent(peerId, key -> new HashSet<>())
-                            .add(id);
-                }));
-        return view.listRegistrations().stream()
-                .filter(registration -> brokenConnections.containsKey(registration.id()))
-                .max(Comparator.comparingInt((Registration registration) -> brokenConnections
-                                .getOrDefault(registration.id(), Set.of())
-                                .size())
-                        .thenComparingInt(Registration::id));
+        members = view.listRegistrations();
+        Map<Integer, Integer> indexesById = new HashMap<>();
+        members.forEach(member -> indexesById.put(member.id(), indexesById.size()));
+        brokenConnections = Stream.generate(BitSet::new).limit(members.size()).toList();
+        heartbeats.forEach((id, heartbeat) -> {
+            Integer index = indexesById.get(id);
+            for (Integer peerId : heartbeat.unreachableIds()) {
+                Integer peerIndex = indexesById.get(peerId);
+                if (index != null && peerIndex != null) {
+                    brokenConnections.get(index).set(peerIndex);
+                    brokenConnections.get(peerIndex).set(index);
+                }
+            }
+        });
     }
 
-    private boolean isUnreachableFor(Registration registration, long durationNanos) {
-        ReportSeries series = reports.get(registration.member());
-        return series != null && series.lastNanos() - series.firstNanos() >= durationNanos;
+    /** Forgets the reports, because this node no longer reads all heartbeats. */
+    void clearReports() {
+        brokenConnections = List.of();
     }
 
-    private void expireReports(long nowNanos) {
-        reports.values().removeIf(series -> nowNanos - series.lastNanos() > ClusterTimes.SIGNAL_LIFETIME.toNanos());
+    /** Returns the registrations to remove, the worst first, once some connection has been broken for the timeout. */
+    List<Registration> chooseMembersToRemove(int timeoutFactor, long nowNanos) {
+        if (!hasBrokenConnection()
+                || nowNanos - firstReportNanos + getPublicationDelayNanos() < timeoutFactor * confirmationNanos) {
+            return List.of();
+        }
+        int[] brokenCounts =
+                brokenConnections.stream().mapToInt(BitSet::cardinality).toArray();
+        List<Registration> chosen = new ArrayList<>();
+        for (int index = findWorstIndex(brokenCounts); brokenCounts[index] > 0; index = findWorstIndex(brokenCounts)) {
+            chosen.add(members.get(index));
+            brokenCounts[index] = 0;
+            brokenConnections.get(index).stream().forEach(peerIndex -> brokenCounts[peerIndex]--);
+        }
+        return chosen;
+    }
+
+    private boolean hasBrokenConnection() {
+        return brokenConnections.stream().anyMatch(peerIndexes -> !peerIndexes.isEmpty());
+    }
+
+    private static int findWorstIndex(int[] brokenCounts) {
+        return IntStream.range(0, brokenCounts.length)
+                .boxed()
+                .max(Comparator.comparingInt((Integer index) -> brokenCounts[index])
+                        .thenComparingInt(index -> index))
+                .orElseThrow();
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node should own no pod because it cannot connect to origins to which another member can. It probes the
- * suspect origins of one {@link Scope} and publishes them in its heartbeat. The members that read it probe them too, and publish their success.
+ * suspect origins of one {@link Scope} and publishes them in its heartbeat. The members that monitor it probe them too, and publish their success.
  *
  * <p>Invariant: only another member's successful connection counts against this node, so a server that is down causes no
  * handover. See journal/bugs/node-without-route.md. Confined to the membership thread.
@@ -92,7 +92,6 @@ final class RouteFailureDetector {
 
     /** Records one read of {@code heartbeats}, by registration id, in a view with {@code memberCount} members. */
     void recordHeartbeats(Map<Integer, Heartbeat> heartbeats, int selfId, int memberCount, long nowNanos) {
-        probeForPeers(heartbeats, selfId, nowNanos);
         List<String> suspectOrigins = monitor.listSuspectOrigins(scope);
         // The probes of one named origin are no evidence about the next.
         boolean isReplaced =
@@ -140,22 +139,22 @@ final class RouteFailureDetector {
         return selfUnrouted;
     }
 
-    private void probeForPeers(Map<Integer, Heartbeat> heartbeats, int selfId, long nowNanos) {
-        peerProbesById
-                .keySet()
-                .removeIf(id -> heartbeats
-                        .getOrDefault(id, Heartbeat.INITIAL)
-                        .getRouteReport(scope)
-                        .unreachableOrigins()
-                        .isEmpty());
-        heartbeats.forEach((id, heartbeat) -> {
-            List<String> origins = heartbeat.getRouteReport(scope).unreachableOrigins();
-            if (id != selfId && !origins.isEmpty()) {
+    /** Probes the origins that the members {@code monitoredIds} cannot reach according to {@code heartbeats}. */
+    void probeForPeers(Map<Integer, Heartbeat> heartbeats, List<Integer> monitoredIds, int selfId, long nowNanos) {
+        peerProbesById.keySet().retainAll(monitoredIds);
+        for (int id : monitoredIds) {
+            List<String> origins = heartbeats
+                    .getOrDefault(id, Heartbeat.INITIAL)
+                    .getRouteReport(scope)
+                    .unreachableOrigins();
+            if (id == selfId || origins.isEmpty()) {
+                peerProbesById.remove(id);
+            } else {
                 peerProbesById
                         .computeIfAbsent(id, key -> new ProbeSeries(nowNanos))
                         .probeIfDue(origins, nowNanos, () -> {});
             }
-        });
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import io.ltq.cluster.membership.balance.Medians;
 import io.ltq.cluster.membership.view.Heartbeat;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,11 +50,15 @@ final class SlowNetworkDetector {
         return (int) Medians.computeLowerMedian(Arrays.stream(roundTripsMillis).asDoubleStream());
     }
 
-    /** Records one read of {@code heartbeats}, in a view with {@code memberCount} members. */
-    void recordHeartbeats(Collection<Heartbeat> heartbeats, int memberCount, long nowNanos) {
+    /** Records the latest {@code heartbeatsById}, in a view with {@code memberCount} members. */
+    void recordHeartbeats(Map<Integer, Heartbeat> heartbeatsById, int selfId, int memberCount, long nowNanos) {
+        Collection<Heartbeat> heartbeats = heartbeatsById.values();
+        // Under a common delay, the heartbeats lag behind this node's own measurement, its own heartbeat included.
+        Heartbeat own = heartbeatsById.get(selfId);
+        int ownMillis = Math.min(getRoundTripMillis(), own == null ? Integer.MAX_VALUE : own.roundTripMillis());
         int medianMillis =
                 (int) Medians.computeLowerMedian(heartbeats.stream().mapToDouble(Heartbeat::roundTripMillis));
-        suspected = getRoundTripMillis() - medianMillis > MAX_EXCESS_MILLIS / (selfSlow ? 2 : 1);
+        suspected = ownMillis - medianMillis > MAX_EXCESS_MILLIS / (selfSlow ? 2 : 1);
         if (suspected && heartbeats.size() < memberCount) {
             return;
         }

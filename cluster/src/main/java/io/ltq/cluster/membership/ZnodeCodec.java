@@ -14,12 +14,15 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** The stored formats: JSON for a heartbeat; a version byte and compressed JSON for the view, whose layouts repeat. */
+/** The stored formats: JSON for a heartbeat and a join request; a version byte and compressed JSON for the view. */
 final class ZnodeCodec {
-    /** Format 2 adds the shard tables. A release that would ignore them must not read it. */
-    private static final int VIEW_FORMAT_VERSION = 2;
+    /** ZooKeeper closes the session whose request has over 1 MiB. The rest is for the other operations of the transaction. */
+    static final int MAX_VIEW_BYTES = 896 << 10;
 
-    /** A view has up to three policies of this size, and ZooKeeper closes the session that writes over 1 MiB. */
+    /** Format 2 adds the shard tables to format 1, and format 3 is a {@link StoredView}. */
+    private static final int VIEW_FORMAT_VERSION = 3;
+
+    /** A view has up to three policies of this size. */
     private static final int MAX_POLICY_BYTES = 256 << 10;
 
     private ZnodeCodec() {}
@@ -34,11 +37,22 @@ final class ZnodeCodec {
         }
     }
 
+    /** Throws an {@link IOException} if the result would exceed {@link #MAX_VIEW_BYTES}. */
+    static byte[] encodeStorableView(ClusterView view) throws IOException {
+        byte[] data = encodeView(view);
+        if (data.length > MAX_VIEW_BYTES) {
+            throw new IOException("the view of " + view.listRegistrations().size() + " members and "
+                    + view.retiredLayouts().size() + " retired layouts has " + data.length
+                    + " bytes after compression, expected at most " + MAX_VIEW_BYTES);
+        }
+        return data;
+    }
+
     static byte[] encodeView(ClusterView view) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         output.write(VIEW_FORMAT_VERSION);
         try {
-            Json.MAPPER.writeValue(new GZIPOutputStream(output), view);
+            Json.MAPPER.writeValue(new GZIPOutputStream(output), StoredView.of(view));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -53,10 +67,14 @@ final class ZnodeCodec {
             throw new IOException("the cluster view has format " + formatVersion + ", but this release reads up to "
                     + VIEW_FORMAT_VERSION);
         }
-        if (formatVersion > 1) {
-            return Json.MAPPER.readValue(new GZIPInputStream(input), ClusterView.class);
+        if (formatVersion == VIEW_FORMAT_VERSION) {
+            return Json.MAPPER
+                    .readValue(new GZIPInputStream(input), StoredView.class)
+                    .toView();
         }
-        JsonNode view = Json.MAPPER.readTree(new GZIPInputStream(input));
+        ObjectNode view = Json.MAPPER.readValue(new GZIPInputStream(input), ObjectNode.class);
+        // Until format 2, a registration's id was the version of the layout that added it.
+        view.set("lastRegistrationId", view.at("/layout/version"));
         for (JsonNode policy : view.findParents("podPatterns")) {
             ((ObjectNode) policy).putIfAbsent("issuers", Json.MAPPER.valueToTree(defaultIssuers));
         }

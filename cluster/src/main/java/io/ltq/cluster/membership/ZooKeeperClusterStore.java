@@ -1,5 +1,6 @@
 package io.ltq.cluster.membership;
 
+import io.ltq.api.Json;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
 import io.ltq.fetch.FetchPolicy;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -22,12 +24,17 @@ import org.apache.zookeeper.ZooDefs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores the view in one znode, and each registration's heartbeat in a znode below it. */
+/** Stores the view in one znode, and each registration's heartbeat and each join request in a znode below it. */
 final class ZooKeeperClusterStore implements ClusterStore {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperClusterStore.class);
     private static final String VIEW_PATH = "/ltq-members";
     private static final int ANY_VERSION = -1;
     private static final Set<Code> REJECTIONS = Set.of(Code.BADVERSION, Code.NONODE, Code.NODEEXISTS);
+
+    @FunctionalInterface
+    private interface ZnodeDecoder<T> {
+        T decodeZnode(OpResult.GetDataResult result) throws IOException;
+    }
 
     private final CoordinatorSessions sessions;
     private final Supplier<FetchPolicy> initialPolicy;
@@ -66,21 +73,17 @@ final class ZooKeeperClusterStore implements ClusterStore {
 
     @Override
     public CompletableFuture<Map<Integer, StoredHeartbeat>> readHeartbeats(ClusterView view, List<Integer> ids) {
-        if (ids.isEmpty()) {
-            return CompletableFuture.completedFuture(Map.of());
-        }
-        List<Op> reads =
-                ids.stream().map(id -> Op.getData(getHeartbeatPath(view, id))).toList();
-        return sessions.submitOperation((client, response) -> client.multi(
-                reads,
-                (code, path, context, results) -> {
-                    if (results == null) {
-                        failResponse(response, code);
-                    } else {
-                        completeDecoding(response, () -> decodeHeartbeats(ids, results));
-                    }
-                },
-                null));
+        return readZnodes(
+                ids,
+                id -> getHeartbeatPath(view, id),
+                result -> new StoredHeartbeat(
+                        result.getStat().getVersion(), ZnodeCodec.decodeHeartbeat(result.getData())));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkView(ClusterView view) {
+        return commitTransaction(
+                List.of(Op.check(VIEW_PATH, view.version()), Op.check(getClusterPath(view), ANY_VERSION)));
     }
 
     @Override
@@ -96,13 +99,20 @@ final class ZooKeeperClusterStore implements ClusterStore {
     @Override
     public CompletableFuture<Boolean> replaceView(
             ClusterView expected, ClusterView next, Map<Integer, Integer> expectedHeartbeatVersions) {
+        byte[] data;
+        try {
+            data = ZnodeCodec.encodeStorableView(next);
+        } catch (IOException e) {
+            LOG.error("Cannot change the members until retired layouts have expired: {}", e.getMessage());
+            return CompletableFuture.failedFuture(e);
+        }
         List<Op> operations = new ArrayList<>();
         operations.add(Op.check(getClusterPath(expected), ANY_VERSION));
-        operations.add(Op.setData(VIEW_PATH, ZnodeCodec.encodeView(next), expected.version()));
+        operations.add(Op.setData(VIEW_PATH, data, expected.version()));
         expectedHeartbeatVersions.forEach(
                 (id, version) -> operations.add(Op.check(getHeartbeatPath(expected, id), version)));
-        List<Integer> expectedIds = expected.listRegistrationIds();
-        List<Integer> nextIds = next.listRegistrationIds();
+        Set<Integer> expectedIds = Set.copyOf(expected.listRegistrationIds());
+        Set<Integer> nextIds = Set.copyOf(next.listRegistrationIds());
         expectedIds.stream()
                 .filter(id -> !nextIds.contains(id))
                 .forEach(id -> operations.add(Op.delete(getHeartbeatPath(expected, id), ANY_VERSION)));
@@ -111,6 +121,41 @@ final class ZooKeeperClusterStore implements ClusterStore {
                 .forEach(id -> operations.add(
                         createZnode(getHeartbeatPath(next, id), ZnodeCodec.encodeHeartbeat(Heartbeat.INITIAL))));
         return commitTransaction(operations);
+    }
+
+    @Override
+    public void addJoinRequest(ClusterView view, JoinRequest request) {
+        commitTransaction(
+                List.of(createZnode(getRequestPathPrefix(view) + request.formatName(), Json.encodeValue(request))));
+    }
+
+    @Override
+    public CompletableFuture<List<JoinRequest>> readJoinRequests(ClusterView view) {
+        CompletableFuture<List<String>> childNames = sessions.submitOperation((client, response) -> client.getChildren(
+                VIEW_PATH,
+                false,
+                (code, path, context, children) -> {
+                    if (code == Code.OK.intValue()) {
+                        response.complete(children);
+                    } else {
+                        failResponse(response, code);
+                    }
+                },
+                null));
+        return childNames
+                .thenCompose(names -> readZnodes(
+                        names.stream()
+                                .map(name -> VIEW_PATH + "/" + name)
+                                .filter(path -> path.startsWith(getRequestPathPrefix(view)))
+                                .toList(),
+                        Function.identity(),
+                        result -> Json.decodeValue(result.getData(), JoinRequest.class)))
+                .thenApply(requests -> List.copyOf(requests.values()));
+    }
+
+    @Override
+    public void deleteJoinRequest(ClusterView view, JoinRequest request) {
+        commitTransaction(List.of(Op.delete(getRequestPathPrefix(view) + request.formatName(), ANY_VERSION)));
     }
 
     private CompletableFuture<Boolean> createView() {
@@ -132,18 +177,34 @@ final class ZooKeeperClusterStore implements ClusterStore {
                 null));
     }
 
-    private static Map<Integer, StoredHeartbeat> decodeHeartbeats(List<Integer> ids, List<OpResult> results)
+    /** Reads the znodes of {@code keys} in one request, omitting those that do not exist. */
+    private <K, T> CompletableFuture<Map<K, T>> readZnodes(
+            List<K> keys, Function<K, String> pathOfKey, ZnodeDecoder<T> decoder) {
+        if (keys.isEmpty()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        List<Op> reads = keys.stream().map(pathOfKey).map(Op::getData).toList();
+        return sessions.submitOperation((client, response) -> client.multi(
+                reads,
+                (code, path, context, results) -> {
+                    if (results == null) {
+                        failResponse(response, code);
+                    } else {
+                        completeDecoding(response, () -> decodeZnodes(keys, results, decoder));
+                    }
+                },
+                null));
+    }
+
+    private static <K, T> Map<K, T> decodeZnodes(List<K> keys, List<OpResult> results, ZnodeDecoder<T> decoder)
             throws IOException {
-        Map<Integer, StoredHeartbeat> heartbeats = new HashMap<>();
-        for (int index = 0; index < ids.size(); index++) {
+        Map<K, T> values = new HashMap<>();
+        for (int index = 0; index < keys.size(); index++) {
             if (results.get(index) instanceof OpResult.GetDataResult result) {
-                heartbeats.put(
-                        ids.get(index),
-                        new StoredHeartbeat(
-                                result.getStat().getVersion(), ZnodeCodec.decodeHeartbeat(result.getData())));
+                values.put(keys.get(index), decoder.decodeZnode(result));
             }
         }
-        return heartbeats;
+        return values;
     }
 
     private static <T> void completeDecoding(CompletableFuture<T> response, Callable<T> decoder) {
@@ -170,6 +231,10 @@ final class ZooKeeperClusterStore implements ClusterStore {
     /** The cluster id in the path makes every write fail that is based on a history the coordinators have lost. */
     private static String getClusterPath(ClusterView view) {
         return VIEW_PATH + "/" + view.clusterId();
+    }
+
+    private static String getRequestPathPrefix(ClusterView view) {
+        return getClusterPath(view) + "-join-";
     }
 
     private static String getHeartbeatPath(ClusterView view, int id) {

@@ -4,6 +4,7 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.view.ClusterView;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.engine.spi.TimeSource;
@@ -14,6 +15,7 @@ import io.ltq.fetch.pod.PodLocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,6 +45,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     private final LeaseAuthority authority;
     private volatile List<Member> members = List.of();
     private volatile VersionedPolicy policy;
+    private volatile OptionalInt peerProtocolVersion = OptionalInt.empty();
     private volatile boolean allPeersResponding;
 
     /**
@@ -54,10 +57,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
             Member self,
             FetchPolicy startupPolicy,
             MembershipConfig config,
+            ProtocolRange peerProtocols,
             CoordinatorClients clients,
             TimeSource time) {
         this(
-                new JoinPlanner(self, startupPolicy, config),
+                new JoinPlanner(self, startupPolicy, config, peerProtocols),
                 time,
                 new ScheduledThreadPoolExecutor(
                         1,
@@ -88,7 +92,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
      * @param sendBarrier returns a future that completes once no request of a shard without permits is between its
      *     permit check and the socket write
      * @return completes when this node owns its shards; fails with an {@link IllegalStateException} if a running node
-     *     has the same id, or if this node's policy is unknown to a running cluster
+     *     has the same id or no common peer protocol version, or if this node's policy is unknown to a running cluster
      */
     public CompletableFuture<Void> joinCluster(Supplier<CompletableFuture<Void>> sendBarrier) {
         return callProtocol(() -> {
@@ -125,7 +129,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
-    /** Reports the members' loads. The oldest member balances the shards by them; expected once per second. */
+    /** Reports the members' loads. The supervisor balances the shards by them; expected once per second. */
     public void reportLoads(Map<Member, MemberLoad> loads) {
         thread.execute(() -> protocol.reportLoads(loads));
     }
@@ -193,6 +197,11 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     }
 
     @Override
+    public OptionalInt findPeerProtocolVersion() {
+        return peerProtocolVersion;
+    }
+
+    @Override
     public FetchPolicy getPolicy() {
         return policy.policy();
     }
@@ -249,6 +258,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     }
 
     private void publishView(ClusterView view) {
+        peerProtocolVersion = view.findPeerProtocolVersion();
         List<Member> newMembers =
                 view.listRegistrations().stream().map(Registration::member).toList();
         if (!newMembers.equals(members)) {

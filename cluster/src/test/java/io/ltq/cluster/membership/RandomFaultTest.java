@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** Checks the pod limit through overlapping random faults, and that the cluster fully recovers afterwards. */
 class RandomFaultTest {
     private static final int FAULT_COUNT = 40;
+    private static final int FAULT_TYPE_COUNT = 11;
 
     @Test
     void keepsPodLimitAndRecovers() {
@@ -81,6 +83,24 @@ class RandomFaultTest {
         assertThat((long) tables.size()).as("the tables that took effect").isGreaterThan(seedCount);
     }
 
+    /** Each fault hits all nodes of a zone within 300 ms, so that their joins, drains and removals share views. */
+    @Test
+    void keepsPodLimitAndRecoversWithZoneFaults() {
+        int nodeCount = 9;
+        LongStream.range(0, Long.getLong("ltq.seedCount", 20)).parallel().forEach(seed -> {
+            SimulatedCluster cluster =
+                    new SimulatedCluster(seed, nodeCount, MembershipConfig.DEFAULT, index -> "zone-" + index % 3, 125);
+            runFaults(cluster, nodeCount, (faulty, index) -> {
+                Simulation simulation = faulty.getSimulation();
+                int faultType = simulation.getRandom().nextInt(FAULT_TYPE_COUNT);
+                for (int zoneIndex = index % 3; zoneIndex < nodeCount; zoneIndex += 3) {
+                    injectFault(faulty, zoneIndex, () -> faultType, RandomFaultTest::createPatternPolicy);
+                    simulation.runFor(simulation.drawDuration(100));
+                }
+            });
+        });
+    }
+
     private static FetchPolicy createPatternPolicy(int number) {
         return SimulatedCluster.createPolicy("p" + number);
     }
@@ -99,6 +119,11 @@ class RandomFaultTest {
                         defaults.lease(),
                         defaults.removalTimeout(),
                         seed % 4 == 0 ? 0 : defaults.standbyPermitCount()));
+        runFaults(cluster, nodeCount, faultInjector);
+    }
+
+    private static void runFaults(
+            SimulatedCluster cluster, int nodeCount, ObjIntConsumer<SimulatedCluster> faultInjector) {
         Simulation simulation = cluster.getSimulation();
         for (int count = 0; count < FAULT_COUNT; count++) {
             faultInjector.accept(cluster, simulation.getRandom().nextInt(nodeCount));
@@ -114,15 +139,23 @@ class RandomFaultTest {
 
         cluster.runUntilSettled();
 
-        assertThat(cluster.listMemberIndexes()).as("seed %d", seed).hasSize(nodeCount);
+        assertThat(cluster.listMemberIndexes())
+                .as("seed %d", simulation.getSeed())
+                .hasSize(nodeCount);
     }
 
     private static void injectFault(SimulatedCluster cluster, int index, IntFunction<FetchPolicy> policyByNumber) {
+        injectFault(
+                cluster, index, () -> cluster.getSimulation().getRandom().nextInt(FAULT_TYPE_COUNT), policyByNumber);
+    }
+
+    private static void injectFault(
+            SimulatedCluster cluster, int index, IntSupplier faultType, IntFunction<FetchPolicy> policyByNumber) {
         Random random = cluster.getSimulation().getRandom();
         SimulatedNode node = cluster.getNode(index);
         MembershipProtocol protocol = node.getProtocol();
         Duration duration = cluster.getSimulation().drawDuration(8000);
-        switch (node.isKilled() ? 0 : random.nextInt(11)) {
+        switch (node.isKilled() ? 0 : faultType.getAsInt()) {
             case 0 -> cluster.startNode(index, POLICY);
             case 1 -> node.kill();
             case 2 -> node.pauseProcess(duration);

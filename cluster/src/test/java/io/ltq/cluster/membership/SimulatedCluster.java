@@ -5,15 +5,17 @@ import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.MemberState;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.fetch.FetchPolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,7 +26,8 @@ final class SimulatedCluster {
     private final Simulation simulation;
     private final SimulatedCoordinator coordinator;
     private final MembershipConfig config;
-    private final Map<Integer, SimulatedNode> nodesByPort = new TreeMap<>();
+    private final IntFunction<String> zoneByIndex;
+    private final Map<Integer, SimulatedNode> nodesByPort = new HashMap<>();
     private final List<BiPredicate<Integer, Integer>> partitions = new ArrayList<>();
     private final List<Deque<Long>> recentArrivals =
             Stream.<Deque<Long>>generate(ArrayDeque::new).limit(POD_COUNT).toList();
@@ -32,12 +35,18 @@ final class SimulatedCluster {
 
     /** Starts {@code nodeCount} nodes, whose ports are their indexes, and runs until all pods have all permits. */
     SimulatedCluster(long seed, int nodeCount, MembershipConfig config) {
+        this(seed, nodeCount, config, index -> null, 125);
+    }
+
+    SimulatedCluster(
+            long seed, int nodeCount, MembershipConfig config, IntFunction<String> zoneByIndex, int maxStartGapMillis) {
+        this.zoneByIndex = zoneByIndex;
         this.simulation = new Simulation(seed);
         this.coordinator = new SimulatedCoordinator(simulation, POLICY);
         this.config = config;
         for (int index = 0; index < nodeCount; index++) {
             startNode(index, POLICY);
-            simulation.runFor(simulation.drawDuration(125));
+            simulation.runFor(simulation.drawDuration(maxStartGapMillis));
         }
         runUntilSettled();
     }
@@ -76,8 +85,13 @@ final class SimulatedCluster {
 
     /** Kills the process that has the port, if any, and starts a new one. */
     SimulatedNode startNode(int port, String nodeId, FetchPolicy policy) {
-        Member member = new Member(nodeId, incarnation++, "host", port, 0, "http://host:" + port);
-        SimulatedNode node = new SimulatedNode(this, new JoinPlanner(member, policy, config));
+        return startNode(port, nodeId, policy, SimulatedCoordinator.PEER_PROTOCOLS);
+    }
+
+    SimulatedNode startNode(int port, String nodeId, FetchPolicy policy, ProtocolRange peerProtocols) {
+        Member member =
+                new Member(nodeId, incarnation++, "host", port, 0, "http://host:" + port, zoneByIndex.apply(port));
+        SimulatedNode node = new SimulatedNode(this, new JoinPlanner(member, policy, config, peerProtocols));
         SimulatedNode previous = nodesByPort.put(port, node);
         if (previous != null) {
             previous.kill();
@@ -93,11 +107,15 @@ final class SimulatedCluster {
 
     boolean canReach(Member source, Member target) {
         SimulatedNode node = getNode(target.peerPort());
-        return source.equals(target)
-                || (!node.isKilled()
-                        && node.getMember().equals(target)
-                        && partitions.stream()
-                                .noneMatch(partition -> partition.test(source.peerPort(), target.peerPort())));
+        if (source.incarnation() == target.incarnation()) {
+            return true;
+        }
+        for (BiPredicate<Integer, Integer> partition : partitions) {
+            if (partition.test(source.peerPort(), target.peerPort())) {
+                return false;
+            }
+        }
+        return !node.isKilled() && node.getMember().incarnation() == target.incarnation();
     }
 
     /** Returns the permits with which the worst-served pod is served. */

@@ -1,15 +1,21 @@
 package io.ltq.cluster.membership;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.ClusterStore.StoredHeartbeat;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchPolicy;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,12 +25,16 @@ import java.util.stream.Collectors;
 
 /** An in-memory store whose requests and responses are delayed, reordered and, for a disconnected client, lost. */
 public final class SimulatedCoordinator {
+    static final ProtocolRange PEER_PROTOCOLS = new ProtocolRange(4, 5);
+
     private final Simulation simulation;
     private final Map<Integer, StoredHeartbeat> heartbeats = new HashMap<>();
+    private final Map<String, JoinRequest> joinRequests = new TreeMap<>();
     private ClusterView view;
     private int maxDelayMillis = 3;
     private long heartbeatReadCount;
     private long writeCount;
+    private int maxViewByteCount;
 
     public SimulatedCoordinator(Simulation simulation, FetchPolicy policy) {
         this.simulation = simulation;
@@ -43,6 +53,11 @@ public final class SimulatedCoordinator {
         return writeCount;
     }
 
+    /** Returns the size of the largest view that was stored. */
+    int getMaxViewByteCount() {
+        return maxViewByteCount;
+    }
+
     void setMaxDelayMillis(int millis) {
         maxDelayMillis = millis;
     }
@@ -51,6 +66,7 @@ public final class SimulatedCoordinator {
         view = ClusterView.createEmpty(
                 "cluster-" + simulation.getNanos(), view.policy().policy());
         heartbeats.clear();
+        joinRequests.clear();
     }
 
     ClusterStore createClient(Executor clientThread, Supplier<Duration> requestDelay, BooleanSupplier connected) {
@@ -67,7 +83,7 @@ public final class SimulatedCoordinator {
             Executor requestPath,
             Executor responsePath) {
         return new ZooKeeperMembership(
-                new JoinPlanner(self, view.policy().policy(), MembershipConfig.DEFAULT),
+                new JoinPlanner(self, view.policy().policy(), MembershipConfig.DEFAULT, PEER_PROTOCOLS),
                 time,
                 thread,
                 membership ->
@@ -82,6 +98,18 @@ public final class SimulatedCoordinator {
 
     private boolean isCurrent(ClusterView expected) {
         return expected.clusterId().equals(view.clusterId()) && expected.version() == view.version();
+    }
+
+    /** A view that ZooKeeper would refuse, or that its format does not preserve, fails the test at once. */
+    private void storeView(ClusterView next) {
+        try {
+            byte[] data = ZnodeCodec.encodeStorableView(next);
+            maxViewByteCount = Math.max(maxViewByteCount, data.length);
+            view = ZnodeCodec.decodeView(data, List.of());
+        } catch (IOException e) {
+            throw new AssertionError("seed " + simulation.getSeed(), e);
+        }
+        assertThat(view).isEqualTo(next);
     }
 
     private boolean storeHeartbeat(int id, Heartbeat heartbeat) {
@@ -136,12 +164,39 @@ public final class SimulatedCoordinator {
                                         entry -> heartbeats.get(entry.getKey()).version() != entry.getValue())) {
                     return false;
                 }
-                view = next;
-                heartbeats.keySet().retainAll(next.listRegistrationIds());
+                storeView(next);
+                heartbeats.keySet().retainAll(Set.copyOf(next.listRegistrationIds()));
                 next.listRegistrationIds()
                         .forEach(id -> heartbeats.putIfAbsent(id, new StoredHeartbeat(0, Heartbeat.INITIAL)));
                 return true;
             });
+        }
+
+        @Override
+        public CompletableFuture<Boolean> checkView(ClusterView expected) {
+            writeCount++;
+            return submitOperation(() -> isCurrent(expected));
+        }
+
+        @Override
+        public void addJoinRequest(ClusterView expected, JoinRequest request) {
+            writeCount++;
+            submitOperation(() -> getJoinRequests(expected).putIfAbsent(request.formatName(), request));
+        }
+
+        @Override
+        public CompletableFuture<List<JoinRequest>> readJoinRequests(ClusterView expected) {
+            return submitOperation(() -> List.copyOf(getJoinRequests(expected).values()));
+        }
+
+        @Override
+        public void deleteJoinRequest(ClusterView expected, JoinRequest request) {
+            writeCount++;
+            submitOperation(() -> getJoinRequests(expected).remove(request.formatName()));
+        }
+
+        private Map<String, JoinRequest> getJoinRequests(ClusterView expected) {
+            return expected.clusterId().equals(view.clusterId()) ? joinRequests : new HashMap<>();
         }
 
         private <T> CompletableFuture<T> submitOperation(Supplier<T> operation) {

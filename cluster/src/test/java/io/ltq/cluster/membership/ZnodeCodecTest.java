@@ -60,7 +60,8 @@ class ZnodeCodecTest {
         Member zonedMember = new Member("b", 8, "h", 3, 4, "u", "zone-b");
 
         ClusterView view = ZnodeCodec.decodeView(znode.toByteArray(), List.of())
-                .withMember(zonedMember, MemberState.ACTIVE, 1, 1, 1);
+                .withMembers(
+                        List.of(new Registration(Registration.NO_ID, zonedMember, MemberState.ACTIVE, 1, 1, 1, null)));
 
         assertThat(ZnodeCodec.decodeView(ZnodeCodec.encodeView(view), List.of()).listRegistrations())
                 .extracting(Registration::member)

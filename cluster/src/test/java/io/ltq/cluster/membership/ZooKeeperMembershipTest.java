@@ -47,6 +47,7 @@ class ZooKeeperMembershipTest {
                         self,
                         oversized,
                         MembershipConfig.DEFAULT,
+                        SimulatedCoordinator.PEER_PROTOCOLS,
                         new CoordinatorClients("127.0.0.1:1", null),
                         TimeSource.SYSTEM)))
                 .withMessageContaining("at most 262144");
@@ -114,8 +115,13 @@ class ZooKeeperMembershipTest {
         List<CompletableFuture<Void>> joins = new ArrayList<>();
         for (int index = 0; index < 3; index++) {
             Member member = new Member("node-" + index, 1, "127.0.0.1", index, 0, "unused");
-            ZooKeeperMembership node =
-                    new ZooKeeperMembership(member, POLICY, MembershipConfig.DEFAULT, clients, TimeSource.SYSTEM);
+            ZooKeeperMembership node = new ZooKeeperMembership(
+                    member,
+                    POLICY,
+                    MembershipConfig.DEFAULT,
+                    SimulatedCoordinator.PEER_PROTOCOLS,
+                    clients,
+                    TimeSource.SYSTEM);
             nodes.add(node);
             joins.add(node.joinCluster(() -> CompletableFuture.completedFuture(null)));
         }

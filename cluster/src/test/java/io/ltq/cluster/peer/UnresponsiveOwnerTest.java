@@ -11,6 +11,7 @@ import io.ltq.cluster.coordinator.CoordinatorConfig;
 import io.ltq.cluster.coordinator.LocalEnsemble;
 import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -98,7 +99,12 @@ class UnresponsiveOwnerTest {
     private static Node startNode(String nodeId, CoordinatorClients clients) throws IOException {
         Member self = new Member(nodeId, 1, "127.0.0.1", LocalEnsemble.findFreePortRange(1), 0, "unused");
         ZooKeeperMembership membership = new ZooKeeperMembership(
-                self, PeerTestCluster.POLICY, MembershipConfig.DEFAULT, clients, TimeSource.SYSTEM);
+                self,
+                PeerTestCluster.POLICY,
+                MembershipConfig.DEFAULT,
+                new ProtocolRange(1, 1),
+                clients,
+                TimeSource.SYSTEM);
         ScriptedFetcher pods = new ScriptedFetcher();
         pods.requestHandler = request -> request.complete(new FetchResult.Absent(404));
         EventLoopGroup eventLoop = Transports.createEventLoopGroup(1, nodeId);

@@ -2,6 +2,7 @@ package io.ltq.cluster.membership.balance;
 
 import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 
+import com.google.common.base.Suppliers;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Layout;
@@ -11,13 +12,14 @@ import io.ltq.fetch.pod.PodLocator;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Revises the shard table once per round, while the cluster is loaded. Each node then owns pods of few origins, so it
  * sends few packets, and a share of the measured requests that fits its speed. See journal/origin-affinity.md.
  *
- * <p>Only the oldest member's plan is applied. Confined to the membership thread, except for {@link #getDemand}.
+ * <p>Only the supervisor asks for the table, so no other node computes one. Confined to the membership thread, except for {@link #getDemand}.
  */
 public final class ShardPlanner {
     public static final int SAMPLES_PER_ROUND = 7;
@@ -34,7 +36,7 @@ public final class ShardPlanner {
     /** With fewer origins, hashing already gives each node few connections. */
     private static final int MIN_ORIGIN_COUNT = 8;
 
-    private record Plan(int layoutVersion, ShardTable shards) {}
+    private record Plan(int layoutVersion, Supplier<ShardTable> shards) {}
 
     private final ShardDemand demand = new ShardDemand();
     private final MemberWeights weights = new MemberWeights();
@@ -66,7 +68,7 @@ public final class ShardPlanner {
     /** Returns {@code view} with a handover to the last round's table, unless the layout has changed since. */
     public ClusterView planShards(ClusterView view) {
         return plan != null && plan.layoutVersion() == view.layout().version()
-                ? view.withFutureShards(plan.shards())
+                ? view.withFutureShards(plan.shards().get())
                 : view;
     }
 
@@ -101,8 +103,11 @@ public final class ShardPlanner {
                 && weights.areAllEqual()
                 && PodLocator.of(view.policy().policy()).getNamedOriginCount() < MIN_ORIGIN_COUNT;
         if (weightsByNodeId.size() > 1 && !suitsHashing) {
-            ShardTable shards = new ShardAssignment(layout.shards(), requestCounts, weightsByNodeId).balanceShards();
-            plan = new Plan(layout.version(), shards);
+            long[] roundCounts = requestCounts.clone();
+            plan = new Plan(
+                    layout.version(),
+                    Suppliers.memoize(
+                            () -> new ShardAssignment(layout.shards(), roundCounts, weightsByNodeId).balanceShards()));
         }
     }
 }

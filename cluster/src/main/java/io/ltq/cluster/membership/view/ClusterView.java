@@ -4,10 +4,12 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.RetiredLayout.Sender;
 import io.ltq.fetch.FetchPolicy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * retiredLayouts}, so a node can compute its permits from this view alone, whatever changes it missed.
  *
  * @param clusterId distinguishes this view's history from one that the coordinators have lost
+ * @param lastRegistrationId no registration of this view or an earlier one has a greater id
  * @param replacedPolicies the policies that an operator replaced at run time; nodes may still start with their options
  */
 public record ClusterView(
         String clusterId,
         int version,
+        int lastRegistrationId,
         VersionedPolicy policy,
         List<FetchPolicy> replacedPolicies,
         Layout layout,
@@ -38,8 +42,11 @@ public record ClusterView(
         Sender apply(Layout layout, Registration registration, Sender sender);
     }
 
+    /** A silent member's last renewal, {@code heartbeat}, which began at least {@code silenceNanos} ago. */
+    public record LastRenewal(Heartbeat heartbeat, long silenceNanos) {}
+
     public static ClusterView createEmpty(String clusterId, FetchPolicy policy) {
-        return new ClusterView(clusterId, 0, new VersionedPolicy(1, policy), List.of(), Layout.EMPTY, List.of());
+        return new ClusterView(clusterId, 0, 0, new VersionedPolicy(1, policy), List.of(), Layout.EMPTY, List.of());
     }
 
     public List<Registration> listRegistrations() {
@@ -63,79 +70,103 @@ public record ClusterView(
                 .allMatch(member -> member.state() == member.state().getDrainingState());
     }
 
-    public ClusterView withNextVersion() {
-        return new ClusterView(clusterId, version + 1, policy, replacedPolicies, layout, retiredLayouts);
+    /** Returns the highest version of the peer protocol that all members support; empty without members. */
+    public OptionalInt findPeerProtocolVersion() {
+        return listRegistrations().stream()
+                .mapToInt(member -> member.peerProtocols().maxVersion())
+                .min();
     }
 
     /**
-     * Adds {@code member}, which must have bound its peer port and have no request in progress. That proves that every
-     * earlier registration at its address has stopped.
+     * Returns this view, which was derived from {@code stored}, as its next version. No node has seen the layouts between
+     * the two, so none is retired, however many changes were made.
      */
-    public ClusterView withMember(
-            Member member, MemberState state, long leaseNanos, long reducedLeaseNanos, int maxInTransitCount) {
-        Registration added =
-                new Registration(layout.version() + 1, member, state, leaseNanos, reducedLeaseNanos, maxInTransitCount);
-        Stream<Registration> others = listRegistrations().stream().filter(other -> !other.hasAddressOf(member));
-        return withRegistrations(Stream.concat(others, Stream.of(added)).toList())
-                .withSenders((retired, registration, sender) ->
-                        registration.hasAddressOf(member) ? sender.withStopped(false) : sender);
+    public ClusterView toSuccessorOf(ClusterView stored) {
+        int storedVersion = stored.layout.version();
+        return new ClusterView(
+                clusterId,
+                stored.version + 1,
+                lastRegistrationId,
+                policy,
+                replacedPolicies,
+                layout.withVersion(Math.min(layout.version(), storedVersion + 1)),
+                retiredLayouts.stream()
+                        .filter(retired -> retired.layout().version() <= storedVersion)
+                        .toList());
     }
 
-    /** Removes a member that may just have renewed its lease. */
-    public ClusterView withoutMember(int id) {
+    /**
+     * Adds {@code applicants} with new ids. Each must have bound its peer port and have no request in progress. That proves
+     * that every earlier registration at its address has stopped.
+     */
+    public ClusterView withMembers(List<Registration> applicants) {
+        if (applicants.isEmpty()) {
+            return this;
+        }
+        Predicate<Registration> isReplaced =
+                other -> applicants.stream().anyMatch(applicant -> other.hasAddressOf(applicant.member()));
+        List<Registration> registrations = new ArrayList<>(listRegistrations());
+        registrations.removeIf(isReplaced);
+        int id = lastRegistrationId;
+        for (Registration applicant : applicants) {
+            registrations.add(applicant.withId(++id));
+        }
+        return new ClusterView(clusterId, version, id, policy, replacedPolicies, layout, retiredLayouts)
+                .withRegistrations(List.copyOf(registrations))
+                .withSenders((retired, registration, sender) ->
+                        isReplaced.test(registration) ? sender.withStopped(false) : sender);
+    }
+
+    /** Removes members that may just have renewed their leases. */
+    public ClusterView withoutMembers(Set<Integer> ids) {
         return withRegistrations(listRegistrations().stream()
-                .filter(registration -> registration.id() != id)
+                .filter(registration -> !ids.contains(registration.id()))
                 .toList());
     }
 
-    /** Removes a member that has given up its lease and has no request in progress. */
-    public ClusterView withoutStoppedMember(int id, boolean idle) {
-        return withoutMember(id)
-                .withSenders((retired, registration, sender) ->
-                        registration.id() == id ? sender.withLeaseLimit(0, 0).withStopped(idle) : sender);
+    /** Removes the members that have {@code renewals}, by registration id. */
+    public ClusterView withoutSilentMembers(Map<Integer, LastRenewal> renewals) {
+        return withoutMembers(renewals.keySet()).withSenders((retired, registration, sender) -> {
+            LastRenewal renewal = renewals.get(registration.id());
+            if (renewal == null) {
+                return sender;
+            }
+            boolean heldLease = retired.version() <= renewal.heartbeat().layoutVersion();
+            return heldLease
+                    ? sender.withAcknowledgement(retired, renewal.heartbeat())
+                            .withLeaseLimit(
+                                    registration.leaseNanos() - renewal.silenceNanos(),
+                                    registration.reducedLeaseNanos())
+                    : null;
+        });
     }
 
-    /** Removes a member whose last renewal, {@code heartbeat}, began at least {@code silenceNanos} ago. */
-    public ClusterView withoutSilentMember(int id, Heartbeat heartbeat, long silenceNanos) {
-        return withoutMember(id)
-                .withAcknowledgements(Map.of(id, heartbeat))
-                .withSenders((retired, registration, sender) -> {
-                    if (registration.id() != id) {
-                        return sender;
-                    }
-                    boolean heldLease = retired.version() <= heartbeat.layoutVersion();
-                    return heldLease
-                            ? sender.withLeaseLimit(
-                                    registration.leaseNanos() - silenceNanos, registration.reducedLeaseNanos())
-                            : null;
-                });
-    }
-
-    /** Records under which layouts members have stopped sending, according to their heartbeats by registration id. */
-    public ClusterView withAcknowledgements(Map<Integer, Heartbeat> heartbeats) {
-        return withSenders((retired, registration, sender) -> {
+    /** Grants each member the {@link Intent} in its heartbeat, by registration id. */
+    public ClusterView withIntents(Map<Integer, Heartbeat> heartbeats) {
+        List<Registration> remaining = new ArrayList<>();
+        for (Registration member : listRegistrations()) {
+            Intent intent =
+                    heartbeats.getOrDefault(member.id(), Heartbeat.INITIAL).intent();
+            if (intent == null) {
+                remaining.add(member);
+            } else if (intent != Intent.STOP) {
+                MemberState state = member.state();
+                remaining.add(
+                        member.withState(intent == Intent.SERVE ? state.getServingState() : state.getDrainingState()));
+            }
+        }
+        return withRegistrations(List.copyOf(remaining)).withSenders((retired, registration, sender) -> {
             Heartbeat heartbeat = heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL);
-            return heartbeat.acknowledgedLayoutVersion() > retired.version()
+            return heartbeat.intent() == Intent.STOP
                     ? sender.withLeaseLimit(0, 0).withStopped(heartbeat.idle())
                     : sender;
         });
     }
 
-    /** Returns whether a current member is not yet known to have stopped sending under some retired layout. */
-    public boolean awaitsAcknowledgement() {
-        return retiredLayouts.stream()
-                .flatMap(retired -> listRegistrations().stream()
-                        .map(member -> retired.senders().get(member.id())))
-                .anyMatch(sender -> sender != null && !sender.stopped());
-    }
-
-    public ClusterView withDrainingMember(int id) {
-        return withState(id, MemberState::getDrainingState);
-    }
-
-    /** Reverses {@link #withDrainingMember}. */
-    public ClusterView withServingMember(int id) {
-        return withState(id, MemberState::getServingState);
+    /** Records under which layouts members have stopped sending, according to their heartbeats by registration id. */
+    public ClusterView withAcknowledgements(Map<Integer, Heartbeat> heartbeats) {
+        return withSenders((retired, registration, sender) ->
+                sender.withAcknowledgement(retired, heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL)));
     }
 
     /** Takes the handovers to their second stage, or from there to their end. Returns this view if there is none. */
@@ -176,7 +207,7 @@ public record ClusterView(
     ClusterView withSenders(SenderUpdate update) {
         List<RetiredLayout> updatedLayouts = new ArrayList<>();
         for (RetiredLayout retired : retiredLayouts) {
-            Map<Integer, Sender> senders = new TreeMap<>(retired.senders());
+            Map<Integer, Sender> senders = new HashMap<>(retired.senders());
             for (Registration registration : retired.layout().registrations()) {
                 senders.computeIfPresent(
                         registration.id(), (id, sender) -> update.apply(retired.layout(), registration, sender));
@@ -185,22 +216,17 @@ public record ClusterView(
                 updatedLayouts.add(new RetiredLayout(retired.layout(), senders));
             }
         }
-        return new ClusterView(clusterId, version, policy, replacedPolicies, layout, updatedLayouts);
+        return new ClusterView(
+                clusterId, version, lastRegistrationId, policy, replacedPolicies, layout, updatedLayouts);
     }
 
     private ClusterView withPolicy(FetchPolicy newPolicy, List<FetchPolicy> newReplacedPolicies) {
         VersionedPolicy versioned = new VersionedPolicy(policy.version() + 1, newPolicy);
-        ClusterView updated =
-                new ClusterView(clusterId, version, versioned, newReplacedPolicies, layout, retiredLayouts);
+        ClusterView updated = new ClusterView(
+                clusterId, version, lastRegistrationId, versioned, newReplacedPolicies, layout, retiredLayouts);
         return newPolicy.podPatterns().equals(policy.policy().podPatterns())
                 ? updated
                 : updated.withLayout(layout.withNextPodPatterns());
-    }
-
-    private ClusterView withState(int id, UnaryOperator<MemberState> update) {
-        return withRegistrations(listRegistrations().stream()
-                .map(member -> member.id() == id ? member.withState(update.apply(member.state())) : member)
-                .toList());
     }
 
     private ClusterView withRegistrations(List<Registration> registrations) {
@@ -213,6 +239,13 @@ public record ClusterView(
         }
         List<RetiredLayout> retired = new ArrayList<>(retiredLayouts);
         retired.add(RetiredLayout.of(layout));
-        return new ClusterView(clusterId, version, policy, replacedPolicies, changed.withNextVersion(), retired);
+        return new ClusterView(
+                clusterId,
+                version,
+                lastRegistrationId,
+                policy,
+                replacedPolicies,
+                changed.withVersion(layout.version() + 1),
+                retired);
     }
 }

@@ -1,7 +1,6 @@
 package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
-import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.cluster.Member;
@@ -31,13 +30,21 @@ public final class FormerOwners {
     private final Member self;
     private final int podPatternsVersion;
     private final Map<Integer, PastLayout> layoutsByVersion = new TreeMap<>();
-    private final @Nullable ShardHistory[] histories;
+    private final ShardCache<ShardHistory> histories = new ShardCache<>();
     private final long expiryNanos;
     private final long prunedExpiryNanos;
 
-    /** {@code previous} is null for the first view of a cluster that this node sees. */
+    /**
+     * @param allocators those of the retired layouts, at the same indexes
+     * @param previous null for the first view of a cluster that this node sees
+     */
     FormerOwners(
-            ClusterView view, Member self, ReleaseTimes releaseTimes, @Nullable FormerOwners previous, long nowNanos) {
+            ClusterView view,
+            List<ShardAllocator> allocators,
+            Member self,
+            ReleaseTimes releaseTimes,
+            @Nullable FormerOwners previous,
+            long nowNanos) {
         this.self = self;
         podPatternsVersion = view.layout().podPatternsVersion();
         Map<Integer, PastLayout> pruned = new HashMap<>();
@@ -56,14 +63,15 @@ public final class FormerOwners {
         }
         prunedExpiryNanos = computeExpiryNanos(pruned, nowNanos);
         layoutsByVersion.putAll(pruned);
-        view.retiredLayouts().forEach(retired -> addSenders(retired, releaseTimes));
+        for (int index = 0; index < view.retiredLayouts().size(); index++) {
+            addSenders(view.retiredLayouts().get(index), allocators.get(index), releaseTimes);
+        }
         layoutsByVersion.values().removeIf(past -> past.arrivalNanosById().isEmpty());
         expiryNanos = computeExpiryNanos(layoutsByVersion, nowNanos);
-        histories = new ShardHistory[layoutsByVersion.isEmpty() ? 0 : SHARD_COUNT];
     }
 
     public boolean hasUnreadRequests(long nowNanos) {
-        return histories.length > 0 && nowNanos - expiryNanos < 0;
+        return !layoutsByVersion.isEmpty() && nowNanos - expiryNanos < 0;
     }
 
     /** Returns whether there may be unread requests that a node which joins now cannot infer from the view. */
@@ -77,10 +85,10 @@ public final class FormerOwners {
             // No shard has a later arrival.
             return 0;
         }
-        ShardHistory history = histories[shard];
+        ShardHistory history = histories.findValue(shard);
         if (history == null) {
             history = computeHistory(shard);
-            histories[shard] = history;
+            histories.putValue(shard, history);
         }
         int count = 0;
         for (Requests requests : history.requests()) {
@@ -91,10 +99,10 @@ public final class FormerOwners {
         return count;
     }
 
-    private void addSenders(RetiredLayout retired, ReleaseTimes releaseTimes) {
+    private void addSenders(RetiredLayout retired, ShardAllocator allocator, ReleaseTimes releaseTimes) {
         Layout layout = retired.layout();
         PastLayout past = layoutsByVersion.computeIfAbsent(
-                layout.version(), version -> new PastLayout(new ShardAllocator(layout), new HashMap<>()));
+                layout.version(), version -> new PastLayout(allocator, new HashMap<>()));
         for (Registration registration : layout.registrations()) {
             RetiredLayout.Sender sender = retired.senders().get(registration.id());
             if (sender != null && !sender.idle()) {

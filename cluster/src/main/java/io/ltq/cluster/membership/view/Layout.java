@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Everything that determines which member is allocated which permits.
  *
- * @param registrations in the order of joining
+ * @param registrations in ascending order of their ids
  * @param podPatternsVersion changes whenever URLs may map to other pods and shards
  * @param futureShards replaces {@code shards} after the present handover
  * @param permitsSplit whether the handover has reached its second stage; see {@link ShardAllocator}. Any other change
@@ -47,7 +47,7 @@ public record Layout(
         return new Layout(version, registrations, podPatternsVersion, shards, futureShards, true);
     }
 
-    Layout withNextVersion() {
-        return new Layout(version + 1, registrations, podPatternsVersion, shards, futureShards, permitsSplit);
+    Layout withVersion(int newVersion) {
+        return new Layout(newVersion, registrations, podPatternsVersion, shards, futureShards, permitsSplit);
     }
 }

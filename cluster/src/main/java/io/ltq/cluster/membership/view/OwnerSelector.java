@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects each shard's owner among candidates: the one that a {@link ShardTable} names, else by rendezvous hashing of node
  * ids. A lost node's shards thus spread over all others, no other shard moves, and a restarted node gets its shards back.
- * This is part of the cluster protocol: all nodes must compute the same. Immutable.
+ * This is part of the cluster protocol: all nodes must compute the same. Thread-safe; owners are computed on first use.
  */
 final class OwnerSelector {
     private final List<Registration> candidates;
     private final ShardTable table;
     private final Map<String, Registration> candidatesByNodeId = new HashMap<>();
     private final long[] nodeIdHashes;
+    private final ShardCache<Registration> owners = new ShardCache<>();
 
     OwnerSelector(List<Registration> candidates, ShardTable table) {
         this.candidates = candidates;
@@ -30,8 +31,13 @@ final class OwnerSelector {
     /** Returns null if there is no candidate. */
     @Nullable
     Registration findOwner(int shard) {
-        Registration assigned = candidatesByNodeId.get(table.findNodeId(shard));
-        return assigned != null ? assigned : findHighestScore(shard);
+        Registration owner = owners.findValue(shard);
+        if (owner == null) {
+            Registration assigned = candidatesByNodeId.get(table.findNodeId(shard));
+            owner = assigned != null ? assigned : findHighestScore(shard);
+            owners.putValue(shard, owner);
+        }
+        return owner;
     }
 
     private @Nullable Registration findHighestScore(int shard) {

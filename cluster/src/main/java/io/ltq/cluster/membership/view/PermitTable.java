@@ -1,15 +1,15 @@
 package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
-import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.PermitCalculation.Result;
 import io.ltq.cluster.membership.view.ReleaseTimes.Release;
-import io.ltq.cluster.membership.view.ShardAllocator.Allocation;
 import io.ltq.fetch.PermitGrant;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,28 +33,32 @@ public final class PermitTable {
     /** Whether each shard's permits all belong to its owner, which is the usual case. */
     private final boolean exclusive;
 
-    /** By shard, one more than the owner's index among the registrations, or 0 if that is not yet computed. */
-    private final short[] ownerNumbers = new short[SHARD_COUNT];
-
-    private final int selfIndex;
-    private final @Nullable Result[] permits = new Result[SHARD_COUNT];
+    private final ShardAllocator currentAllocator;
+    private final ShardCache<Result> permits = new ShardCache<>();
 
     /** {@code previous} is this node's last table of the same cluster; {@code nowNanos} is after it read the view. */
     public PermitTable(ClusterView view, Member self, @Nullable PermitTable previous, long leaseNanos, long nowNanos) {
         this.view = view;
         this.self = view.findRegistration(self);
-        this.selfIndex = this.self == null ? -1 : view.listRegistrations().indexOf(this.self);
         this.exclusive = view.retiredLayouts().isEmpty()
                 && view.layout().shards().equals(view.layout().futureShards())
                 && view.listRegistrations().stream().allMatch(member -> member.state() == MemberState.ACTIVE);
         this.releaseTimes =
                 new ReleaseTimes(view, previous == null ? null : previous.releaseTimes, leaseNanos, nowNanos);
-        this.formerOwners =
-                new FormerOwners(view, self, releaseTimes, previous == null ? null : previous.formerOwners, nowNanos);
+        // Most views keep the layout, and with its allocator the owners that are already computed.
+        Map<Integer, ShardAllocator> allocatorsByVersion = new HashMap<>();
+        if (previous != null) {
+            previous.allocators.forEach(
+                    allocator -> allocatorsByVersion.put(allocator.getLayout().version(), allocator));
+        }
         this.allocators = Stream.concat(
                         view.retiredLayouts().stream().map(RetiredLayout::layout), Stream.of(view.layout()))
-                .map(ShardAllocator::new)
+                .map(layout ->
+                        allocatorsByVersion.computeIfAbsent(layout.version(), version -> new ShardAllocator(layout)))
                 .toList();
+        this.currentAllocator = allocators.get(allocators.size() - 1);
+        this.formerOwners = new FormerOwners(
+                view, allocators, self, releaseTimes, previous == null ? null : previous.formerOwners, nowNanos);
     }
 
     public ClusterView getView() {
@@ -67,8 +71,8 @@ public final class PermitTable {
     }
 
     public @Nullable Member getOwner(int shard) {
-        int index = getOwnerIndex(shard);
-        return index < 0 ? null : view.listRegistrations().get(index).member();
+        Registration owner = currentAllocator.findOwner(shard);
+        return owner == null ? null : owner.member();
     }
 
     public PermitGrant getGrant(int shard, long nowNanos) {
@@ -76,14 +80,15 @@ public final class PermitTable {
             return PermitGrant.NONE;
         }
         if (exclusive) {
-            return getOwnerIndex(shard) == selfIndex
+            Registration owner = currentAllocator.findOwner(shard);
+            return owner != null && owner.id() == self.id()
                     ? PermitGrant.of(POD_PERMIT_COUNT, self.maxInTransitCount())
                     : PermitGrant.NONE;
         }
-        Result result = permits[shard];
+        Result result = permits.findValue(shard);
         if (result == null || nowNanos - result.validUntilNanos() >= 0) {
             result = new PermitCalculation(releaseTimes, self.id(), nowNanos).computePermits(allocators, shard);
-            permits[shard] = result;
+            permits.putValue(shard, result);
         }
         return result.grant();
     }
@@ -106,16 +111,5 @@ public final class PermitTable {
             Release release = releaseTimes.findRelease(layout, registration);
             return release == null || release.isComplete(nowNanos) ? null : sender;
         });
-    }
-
-    /** Returns -1 if there is no member. */
-    private int getOwnerIndex(int shard) {
-        if (ownerNumbers[shard] == 0) {
-            Allocation allocation = allocators.get(allocators.size() - 1).allocateShard(shard);
-            if (allocation != null) {
-                ownerNumbers[shard] = (short) (view.listRegistrations().indexOf(allocation.owner()) + 1);
-            }
-        }
-        return ownerNumbers[shard] - 1;
     }
 }

@@ -1,7 +1,7 @@
 package io.ltq.cluster.membership.view;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * A replaced layout under which requests may still reach pods.
@@ -23,6 +23,13 @@ public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
             return new Sender(remainingLeaseNanos, reducedLeaseNanos, true, idle || knownIdle);
         }
 
+        /** Applies the member's {@code heartbeat}, which may show that it has stopped sending under {@code layout}. */
+        Sender withAcknowledgement(Layout layout, Heartbeat heartbeat) {
+            return heartbeat.acknowledgedLayoutVersion() > layout.version()
+                    ? withLeaseLimit(0, 0).withStopped(heartbeat.idle())
+                    : this;
+        }
+
         Sender withLeaseLimit(long maxRemainingNanos, long reducedNanos) {
             long remainingNanos = Math.min(remainingLeaseNanos, maxRemainingNanos);
             long fullUseNanos = Math.min(remainingLeaseNanos - reducedLeaseNanos, maxRemainingNanos - reducedNanos);
@@ -31,7 +38,7 @@ public record RetiredLayout(Layout layout, Map<Integer, Sender> senders) {
     }
 
     static RetiredLayout of(Layout layout) {
-        Map<Integer, Sender> senders = new TreeMap<>();
+        Map<Integer, Sender> senders = new HashMap<>();
         for (Registration registration : layout.registrations()) {
             senders.put(
                     registration.id(),

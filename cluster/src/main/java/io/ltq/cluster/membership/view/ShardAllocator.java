@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates each shard's permits under one layout. Immutable.
+ * Allocates each shard's permits under one layout. Thread-safe.
  *
  * <p>A handover has two stages, in both of which requests go to the present owner. In the first, it keeps all permits but has
  * few requests in transit, until its earlier ones have arrived. In the second, which lasts about a second, half of the
@@ -33,11 +33,19 @@ final class ShardAllocator {
         List<Registration> future = selectOwners(MemberState.JOINING, layout.registrations());
         List<Registration> present = selectOwners(MemberState.LEAVING, future);
         futureOwners = new OwnerSelector(future, layout.futureShards());
-        presentOwners = new OwnerSelector(present, layout.shards());
+        presentOwners = present.equals(future) && layout.shards().equals(layout.futureShards())
+                ? futureOwners
+                : new OwnerSelector(present, layout.shards());
     }
 
     Layout getLayout() {
         return layout;
+    }
+
+    /** Returns the member to which the requests for {@code shard} go, or null if the layout has no member. */
+    @Nullable
+    Registration findOwner(int shard) {
+        return presentOwners.findOwner(shard);
     }
 
     /** Returns null if the layout has no member. */

@@ -13,7 +13,7 @@ import java.util.function.ObjIntConsumer;
  * #PROTOCOL_VERSION}s do not connect.
  */
 public final class Frames {
-    static final int PROTOCOL_VERSION = 4;
+    public static final int PROTOCOL_VERSION = 4;
 
     /** The size of a frame's length and type. */
     public static final int HEADER_BYTES = Integer.BYTES + 1;

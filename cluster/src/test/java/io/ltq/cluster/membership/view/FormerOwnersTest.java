@@ -29,7 +29,7 @@ class FormerOwnersTest {
 
     @Test
     void remembersRequestsAfterViewHasForgottenThem() {
-        PermitTable removal = createTable(view.withoutStoppedMember(OTHER_ID, false), table, 0);
+        PermitTable removal = createTable(grantIntent(Intent.STOP), table, 0);
         ClusterView pruned = removal.getView().withSenders((layout, registration, sender) -> null);
         FormerOwners owners = createTable(pruned, removal, LATER_NANOS).getFormerOwners();
 
@@ -45,15 +45,20 @@ class FormerOwnersTest {
 
     @Test
     void forgetsOwnerThatAcknowledgesAsIdle() {
-        PermitTable draining = createTable(view.withDrainingMember(OTHER_ID), table, 0);
+        PermitTable draining = createTable(grantIntent(Intent.DRAIN), table, 0);
         assertThat(draining.getFormerOwners().countRequests(inheritedShard, 0)).isEqualTo(MAX_IN_TRANSIT_COUNT);
 
         int version = draining.getView().layout().version();
-        Heartbeat heartbeat = new Heartbeat(version, version, Set.of(), false, 0, true, 0, Map.of());
+        Heartbeat heartbeat = new Heartbeat(version, version, Set.of(), false, 0, true, 0, Map.of(), Intent.DRAIN);
         ClusterView acknowledged = draining.getView().withAcknowledgements(Map.of(OTHER_ID, heartbeat));
 
         assertThat(createTable(acknowledged, draining, 0).getFormerOwners().countRequests(inheritedShard, 0))
                 .isZero();
+    }
+
+    private ClusterView grantIntent(Intent intent) {
+        return view.withIntents(
+                Map.of(OTHER_ID, new Heartbeat(-1, -1, Set.of(), false, 0, false, 0, Map.of(), intent)));
     }
 
     private int findShard(Member owner) {
@@ -71,8 +76,14 @@ class FormerOwnersTest {
         ClusterView created =
                 ClusterView.createEmpty("cluster", new FetchPolicy(List.of(), List.of(), List.of(), List.of(), true));
         for (Member member : List.of(SELF, OTHER)) {
-            created =
-                    created.withMember(member, MemberState.ACTIVE, LEASE_NANOS, LEASE_NANOS / 2, MAX_IN_TRANSIT_COUNT);
+            created = created.withMembers(List.of(new Registration(
+                    Registration.NO_ID,
+                    member,
+                    MemberState.ACTIVE,
+                    LEASE_NANOS,
+                    LEASE_NANOS / 2,
+                    MAX_IN_TRANSIT_COUNT,
+                    null)));
         }
         return created.withSenders((layout, registration, sender) -> null);
     }

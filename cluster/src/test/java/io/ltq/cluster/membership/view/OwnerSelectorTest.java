@@ -16,7 +16,7 @@ class OwnerSelectorTest {
 
     private final List<Registration> candidates = IntStream.range(0, MEMBER_COUNT)
             .mapToObj(id -> new Registration(
-                    id, new Member("node-" + id, 1, "127.0.0.1", id, id, ""), MemberState.ACTIVE, 1, 1, 0))
+                    id, new Member("node-" + id, 1, "127.0.0.1", id, id, ""), MemberState.ACTIVE, 1, 1, 0, null))
             .toList();
 
     @ParameterizedTest
