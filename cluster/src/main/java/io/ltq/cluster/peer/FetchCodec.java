@@ -92,7 +92,7 @@ final class FetchCodec {
         output.writeLong(context.acceptedAtNanos() - nowNanos);
         output.writeLong(context.deadlineNanos() + faultDelayNanos - nowNanos);
         output.writeInt(context.fetchTimeoutMs()).writeInt(context.maxAgeSeconds());
-        output.writeLong(context.queryHash());
+        output.writeLong(context.queryHash()).writeByte(context.cacheUse().ordinal());
     }
 
     static FetchContext readContext(ByteBuf input, @Nullable PredicateSet predicates, long nowNanos) {
@@ -104,7 +104,8 @@ final class FetchCodec {
                 input.readInt(),
                 input.readInt(),
                 predicates,
-                input.readLong());
+                input.readLong(),
+                FetchContext.CacheUse.values()[input.readByte()]);
     }
 
     /** Every query opens a session at every owner, so the usual credential avoids JSON. */

@@ -178,7 +178,11 @@ final class QueryRunner implements QueryState.Control {
                         : writer -> writer.writeRequest(content.header()));
         QueryRequest request = state.getRequest();
         RefreshPlan refreshPlan = new RefreshPlan(
-                request, isResumed ? List.of() : request.prefetch(), previous, state.getRetainedDocuments());
+                request,
+                content.header().acceptedAtMillis(),
+                isResumed ? List.of() : request.prefetch(),
+                previous,
+                state.getRetainedDocuments());
         previous = null;
         return new QueryPipeline(services, context, content, refreshPlan);
     }

@@ -25,7 +25,17 @@ public record FetchContext(
         int fetchTimeoutMs,
         int maxAgeSeconds,
         @Nullable PredicateSet predicates,
-        long queryHash) {
+        long queryHash,
+        CacheUse cacheUse) {
+    /** Which responses to other requests may serve the session, within {@link #maxAgeSeconds}. */
+    public enum CacheUse {
+        ALL,
+        /** From before the query's acceptance only documents, since no other result says how old it is. */
+        DOCUMENTS,
+        /** Only those to requests with {@code Cache-Control: no-cache}. */
+        NONE
+    }
+
     /** The {@link #queryHash} of a session that no other continues. */
     public static final long NO_QUERY_HASH = 0;
 
@@ -37,7 +47,16 @@ public record FetchContext(
             long deadlineNanos,
             int fetchTimeoutMs,
             int maxAgeSeconds) {
-        this(user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, null, NO_QUERY_HASH);
+        this(
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                null,
+                NO_QUERY_HASH,
+                CacheUse.ALL);
     }
 
     public FetchContext withPredicates(@Nullable PredicateSet newPredicates) {
@@ -49,7 +68,8 @@ public record FetchContext(
                 fetchTimeoutMs,
                 maxAgeSeconds,
                 newPredicates,
-                queryHash);
+                queryHash,
+                cacheUse);
     }
 
     public FetchContext withCredential(PodCredential newCredential) {
@@ -61,7 +81,8 @@ public record FetchContext(
                 fetchTimeoutMs,
                 maxAgeSeconds,
                 predicates,
-                queryHash);
+                queryHash,
+                cacheUse);
     }
 
     public FetchContext withAcceptedAtNanos(long newAcceptedAtNanos) {
@@ -73,18 +94,52 @@ public record FetchContext(
                 fetchTimeoutMs,
                 maxAgeSeconds,
                 predicates,
-                queryHash);
+                queryHash,
+                cacheUse);
+    }
+
+    public boolean bypassesCaches() {
+        return cacheUse == CacheUse.NONE;
+    }
+
+    public FetchContext withCacheUse(CacheUse newCacheUse) {
+        return new FetchContext(
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                predicates,
+                queryHash,
+                newCacheUse);
     }
 
     /** Returns the context of a further session of the query, which only unconditional requests after acceptance serve. */
     public FetchContext withoutCaching() {
         return new FetchContext(
-                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, 0, predicates, NO_QUERY_HASH);
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                0,
+                predicates,
+                NO_QUERY_HASH,
+                CacheUse.NONE);
     }
 
     public FetchContext withQueryId(String queryId) {
         long hash = UUID.nameUUIDFromBytes(queryId.getBytes(UTF_8)).getLeastSignificantBits();
         return new FetchContext(
-                user, credential, acceptedAtNanos, deadlineNanos, fetchTimeoutMs, maxAgeSeconds, predicates, hash);
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                predicates,
+                hash,
+                cacheUse);
     }
 }

@@ -36,7 +36,8 @@ public record PodResponse(
         if (sentAtNanos - context.acceptedAtNanos() >= 0) {
             return transferredAtNanos == sentAtNanos || canRevalidate(context, sentAtNanos);
         }
-        return nowNanos - sentAtNanos < SECONDS.toNanos(directives.lifetimeSeconds())
+        return (context.cacheUse() == FetchContext.CacheUse.ALL || result instanceof FetchResult.Fetched)
+                && nowNanos - sentAtNanos < SECONDS.toNanos(directives.lifetimeSeconds())
                 && nowNanos - getAgeOriginNanos(directives, sentAtNanos, transferredAtNanos)
                         < SECONDS.toNanos(context.maxAgeSeconds());
     }

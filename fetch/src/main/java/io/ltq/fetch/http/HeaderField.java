@@ -18,6 +18,7 @@ public final class HeaderField {
         ACCEPT("accept", 19),
         ACCEPT_ENCODING("accept-encoding", 16),
         AUTHORIZATION("authorization", 23),
+        CACHE_CONTROL("cache-control", 24),
         CONTENT_LENGTH("content-length", 28),
         CONTENT_TYPE("content-type", 31),
         DPOP("dpop", 0),
@@ -32,6 +33,8 @@ public final class HeaderField {
             this.staticIndex = staticIndex;
         }
     }
+
+    public static final HeaderField NO_CACHE = new HeaderField(Name.CACHE_CONTROL, "no-cache");
 
     static final HeaderField USER_AGENT = new HeaderField(Name.USER_AGENT, "ltq");
     static final List<HeaderField> COMMON_FIELDS = List.of(new HeaderField(Name.ACCEPT_ENCODING, "gzip"), USER_AGENT);

@@ -44,6 +44,7 @@ final class PodRequest {
     final boolean requiresOwnConnection;
     final boolean requiresHttp1;
     final boolean keepsFresh;
+    final boolean bypassesCaches;
     final @Nullable Credential credential;
     final @Nullable AccessToken token;
 
@@ -119,6 +120,7 @@ final class PodRequest {
         createdAtNanos = waiter.joinedAtNanos;
         priority = waiter.priority;
         keepsFresh = waiter.keepsFresh;
+        bypassesCaches = waiter.requester.context.bypassesCaches();
         locator = waiter.locator;
         location = waiter.location;
         user = waiter.requester.context.user();
@@ -145,6 +147,7 @@ final class PodRequest {
         createdAtNanos = hedged.createdAtNanos;
         priority = hedged.priority;
         keepsFresh = hedged.keepsFresh;
+        bypassesCaches = hedged.bypassesCaches;
         locator = hedged.locator;
         location = hedged.location;
         user = hedged.user;
@@ -159,13 +162,15 @@ final class PodRequest {
     @Nullable
     List<HeaderField> createHeaderFields() {
         List<HeaderField> fields = token == null ? List.of() : token.createHeaderFields(url);
-        if (fields == null || revalidated == null) {
+        if (fields == null || (revalidated == null && !bypassesCaches)) {
             return fields;
         }
-        List<HeaderField> conditionalFields = new ArrayList<>(fields);
-        conditionalFields.add(
-                new HeaderField(HeaderField.Name.IF_NONE_MATCH, requireNonNull(revalidated.findValidator())));
-        return conditionalFields;
+        List<HeaderField> extendedFields = new ArrayList<>(fields);
+        extendedFields.add(
+                revalidated == null
+                        ? HeaderField.NO_CACHE
+                        : new HeaderField(HeaderField.Name.IF_NONE_MATCH, requireNonNull(revalidated.findValidator())));
+        return extendedFields;
     }
 
     void addWaiter(Waiter waiter) {

@@ -62,6 +62,9 @@ final class RequestCoalescer {
 
     /** Completes {@code waiter} with a stored response if there is one that may serve it, and returns whether there is. */
     boolean tryServeStored(Waiter waiter) {
+        if (waiter.requester.context.bypassesCaches()) {
+            return false;
+        }
         return (!waiter.scope.isAnonymous() && tryServeStored(waiter, waiter.scope))
                 || tryServeStored(waiter, CredentialScope.ANONYMOUS);
     }
@@ -151,6 +154,11 @@ final class RequestCoalescer {
         for (Waiter waiter = request.endRequest(), next; waiter != null; waiter = next) {
             next = waiter.unlinkNext();
             if (canServe(response, waiter)) {
+                if (request.bypassesCaches && conclusive && !waiter.scope.isAnonymous()) {
+                    // The user's next query would otherwise get the old version from the other scope.
+                    cache.removeResponse(
+                            request.url, request.scope.isAnonymous() ? waiter.scope : CredentialScope.ANONYMOUS);
+                }
                 serveWaiter(waiter, response);
             } else if (waiter.acceptsAnonymousCopy && !response.isAnonymousDocument()) {
                 outcomes.skipWaiter(waiter, Reason.POD_RATE_LIMIT);
@@ -164,7 +172,9 @@ final class RequestCoalescer {
                 other != null;
                 other = next) {
             next = RequestIndex.findNextRequest(other);
-            other.removeWaiters(waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
+            if (request.bypassesCaches || !other.bypassesCaches) {
+                other.removeWaiters(waiter -> canServe(response, waiter), waiter -> serveWaiter(waiter, response));
+            }
         }
     }
 
@@ -235,6 +245,7 @@ final class RequestCoalescer {
     private boolean canJoin(PodRequest request, Waiter waiter) {
         FetchContext context = waiter.requester.context;
         return (request.state != State.SENT || request.sentAtNanos - context.acceptedAtNanos() >= 0)
+                && (request.bypassesCaches || !context.bypassesCaches())
                 && (request.revalidated == null
                         || request.revalidated.canRevalidate(context, clock.getMonotonicNanos()));
     }

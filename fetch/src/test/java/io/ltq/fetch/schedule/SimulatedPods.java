@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Runs a {@link PodScheduler} against scripted pods on a simulated clock, with seeded network delays. */
@@ -54,7 +55,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     }
 
     /** A request as the pod sees it. */
-    record Arrival(String path, String authorization, boolean isConditional, long timeMs) {}
+    record Arrival(String path, String authorization, boolean isConditional, boolean bypassesCaches, long timeMs) {}
 
     /** One requested document, and its result once there is one. */
     static final class Demand {
@@ -110,6 +111,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int fetchTimeoutMs = 3000;
     int queryAgeSeconds;
     int maxAgeSeconds = 60;
+    UnaryOperator<FetchContext> contextModifier = UnaryOperator.identity();
     FetchPriority priority = FetchPriority.NORMAL;
     long nowMs;
 
@@ -166,13 +168,13 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
         PodCredential bearer = user.startsWith("anonymous") ? null : new PodCredential.Bearer(user);
         long acceptedAtNanos = getNanos() - SECONDS.toNanos(queryAgeSeconds);
         Requester requester = new Requester(
-                new FetchContext(
+                contextModifier.apply(new FetchContext(
                         user,
                         bearer,
                         acceptedAtNanos,
                         acceptedAtNanos + SECONDS.toNanos(10),
                         fetchTimeoutMs,
-                        maxAgeSeconds),
+                        maxAgeSeconds)),
                 bearer == null ? null : new CredentialRegistry(this).prepareCredential(bearer),
                 (requestId, result) -> runAfter(0, () -> {
                     assertThat(demands.get(requestId).result)
@@ -299,7 +301,11 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             boolean isConditional = exchange.getHeaderFields().stream()
                     .anyMatch(field -> field.getName() == HeaderField.Name.IF_NONE_MATCH);
             Arrival arrival = new Arrival(
-                    exchange.getUrl().text().substring(ORIGIN.length()), authorization, isConditional, nowMs);
+                    exchange.getUrl().text().substring(ORIGIN.length()),
+                    authorization,
+                    isConditional,
+                    exchange.getHeaderFields().contains(HeaderField.NO_CACHE),
+                    nowMs);
             arrivals.add(arrival);
             Reply reply = responder.apply(arrival);
             runAfter(reply.delayMs(), () -> deliverResponse(reply, requireNonNullElse(reply.body(), authorization)));

@@ -180,7 +180,12 @@ public final class QueryRefresh implements DocumentFetcher {
             long ageNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - fetched.fetchedAtMillis()));
             document = new RetainedDocument(result, fetched.fetchedAtMillis(), nowNanos - ageNanos);
         } else {
-            long ageNanos = result instanceof FetchResult.Missed ? 0 : nowNanos - context.acceptedAtNanos();
+            long ageNanos = result instanceof FetchResult.Missed
+                    ? 0
+                    : Math.max(
+                            nowNanos - context.acceptedAtNanos(),
+                            // Owners replay the responses from before a takeover.
+                            TimeUnit.MILLISECONDS.toNanos(nowMillis - plan.acceptedAtMillis()));
             document = new RetainedDocument(
                     result, nowMillis - TimeUnit.NANOSECONDS.toMillis(ageNanos), nowNanos - ageNanos);
         }

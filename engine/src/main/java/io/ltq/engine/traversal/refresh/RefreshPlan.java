@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RefreshPlan(
         QueryRequest request,
+        long acceptedAtMillis,
         List<String> prefetch,
         @Nullable PreviousQuery previous,
         @Nullable RetainedDocuments retained) {

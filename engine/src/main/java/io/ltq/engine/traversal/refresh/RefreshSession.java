@@ -52,7 +52,9 @@ final class RefreshSession implements FetchSession {
         this.refresh = refresh;
         this.context = context;
         this.listener = listener;
-        session = fetcher.openSession(context, receiver);
+        session = fetcher.openSession(
+                refresh.getPlan().retained() == null ? context : context.withCacheUse(FetchContext.CacheUse.DOCUMENTS),
+                receiver);
         boolean hasChanged = !refresh.getPlan().request().changed().isEmpty();
         uncachedSession = hasChanged ? fetcher.openSession(context.withoutCaching(), receiver) : session;
         sessions = hasChanged ? List.of(session, uncachedSession) : List.of(session);
