@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pod limit holds as a server's process sees it, although its kernel buffers requests beyond their timeout. */
 class SuspendedServerTest extends LoopbackFixture {
@@ -57,10 +57,13 @@ class SuspendedServerTest extends LoopbackFixture {
         assertWithinPodLimit(server.calls.subList(1, server.calls.size()));
     }
 
-    /** The pod has no permit left for a request that could show that its server reads. */
+    /**
+     * At a direct origin, the pod has no permit left for a request that could show that its server reads. Any other may have
+     * queued the requests, so the pod needs one of a node's standby permits.
+     */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void retriesTheOnlyPodOfAnOriginAfterItsStall(boolean usesTls) throws Exception {
+    @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+    void retriesTheOnlyPodOfAnOriginAfterItsStall(boolean usesTls, boolean isDirect) throws Exception {
         AtomicBoolean stalled = new AtomicBoolean(true);
         Consumer<Call> handler = call -> {
             if (!stalled.get()) {
@@ -71,6 +74,12 @@ class SuspendedServerTest extends LoopbackFixture {
                 ? startTrustedServer(handler)
                 : startServer(Protocol.HTTP_1, handler).getOrigin();
         List<String> urls = createUrls(20, index -> origin + "/pod/" + index);
+        if (isDirect) {
+            config = new FetchConfig(
+                    0, 1000, 100, Duration.ZERO, Duration.ZERO, config.extraCaCertificates(), List.of(origin));
+        } else {
+            authority = (shard, nowNanos) -> PermitGrant.of(10, 7);
+        }
         fetchTimeoutMs = 2_000;
         assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(Missed.class);
 

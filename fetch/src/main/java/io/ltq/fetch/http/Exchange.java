@@ -109,6 +109,12 @@ public interface Exchange {
      */
     void onUnread(long silenceNanos);
 
+    /** Reports, before {@link #onArrivalBounded}, that a proxy may have queued the request for a stalled backend. */
+    void onUnanswered();
+
+    /** Is called in each review after {@link #onUnanswered}, while the origin has answered nothing for {@code silenceNanos}. */
+    void onBackendSilence(long silenceNanos);
+
     /** Receives the final response head and returns whether the body is needed. */
     boolean onHead(ResponseHead head);
 

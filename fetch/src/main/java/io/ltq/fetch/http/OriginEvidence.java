@@ -13,6 +13,9 @@ final class OriginEvidence extends Evidence {
     /** When the newest HTTP/1.1 connection that has had a response was established. */
     long newestAnsweredConnectionNanos = -1;
 
+    /** When the newest request that has had a response other than 504 was sent, or -1. */
+    long latestServedSentNanos = -1;
+
     /** When TCP last gave up on a connection, or -1. */
     long lastPathFailureNanos = -1;
 

@@ -62,6 +62,7 @@ public final class PodHttpClient implements AutoCloseable {
     /** Separate from the pools, which are removed with their last connection. */
     private final Map<OriginRules, UnreadRequests> unreadRequests = new LinkedHashMap<>();
 
+    private final Map<String, UnansweredRequests> unansweredByOrigin = new LinkedHashMap<>();
     private final Map<OriginRules, HeldExchanges> heldExchanges = new LinkedHashMap<>();
 
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
@@ -278,6 +279,17 @@ public final class PodHttpClient implements AutoCloseable {
         return unreadRequests.computeIfAbsent(rules, key -> new UnreadRequests(this, key));
     }
 
+    UnansweredRequests getUnansweredRequests(OriginRules rules) {
+        return unansweredByOrigin.computeIfAbsent(rules.origin(), origin -> new UnansweredRequests());
+    }
+
+    void recordBackendResponse(OriginRules rules, long sentNanos) {
+        UnansweredRequests requests = unansweredByOrigin.isEmpty() ? null : unansweredByOrigin.get(rules.origin());
+        if (requests != null) {
+            requests.recordBackendResponse(sentNanos);
+        }
+    }
+
     void setIdle(Connection connection, boolean idle) {
         if (!idle) {
             idleConnections.remove(connection.idleNode);
@@ -309,6 +321,7 @@ public final class PodHttpClient implements AutoCloseable {
                     unreadRequests.remove(requests.rules);
                 }
             }
+            unansweredByOrigin.values().removeIf(requests -> !requests.reviewRequests(clock.getNanos()));
             for (HeldExchanges held : List.copyOf(heldExchanges.values())) {
                 if (!held.reviewExchanges(clock.getNanos())) {
                     heldExchanges.remove(held.rules);

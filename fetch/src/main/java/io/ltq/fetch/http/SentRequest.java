@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
  * A written request, judged by its connection's {@link ConnectionEvidence}: when it has timed out, and by when it can no longer
@@ -31,6 +32,10 @@ abstract class SentRequest implements Exchange.Handle {
     private boolean arrivalBounded;
     /** Whether {@link UnreadRequests} will bound the arrival. */
     private boolean awaitingEvidence;
+    /** Whether {@link UnansweredRequests} withholds the bound from the exchange. */
+    private boolean held;
+    /** The bound that applies once this is no longer held. */
+    private long withheldArrivalNanos;
 
     SentRequest(Exchange exchange, Connection connection) {
         this.exchange = exchange;
@@ -92,13 +97,47 @@ abstract class SentRequest implements Exchange.Handle {
         acknowledgedPromptly |= nowNanos - sentNanos < TRANSIT_NANOS + RunningClock.MAX_GAP_NANOS;
     }
 
-    void recordResponse() {
+    void recordResponse(int status) {
         long nowNanos = connection.client.clock.getNanos();
         connection.pool.evidence.recordResponse(sentNanos, nowNanos);
         connection.client.resources.connectionHistory.recordResponse(connection.pool.rules.origin());
         // With a congestion window of one segment, even a small body follows its head by a round trip.
         lastProgressNanos = Math.max(sentNanos, nowNanos - TRANSIT_NANOS);
+        if (status == HttpResponseStatus.GATEWAY_TIMEOUT.code()) {
+            tryHoldPermit();
+        } else {
+            recordBackendResponse();
+        }
         boundArrival(0);
+    }
+
+    void recordBackendResponse() {
+        OriginEvidence origin = connection.pool.evidence;
+        origin.latestServedSentNanos = Math.max(origin.latestServedSentNanos, sentNanos);
+        connection.client.recordBackendResponse(connection.pool.rules, sentNanos);
+    }
+
+    /** Adds this to {@link UnansweredRequests} if a proxy may have queued it for a stalled backend, and returns whether it has. */
+    boolean tryHoldPermit() {
+        if (held
+                || arrivalBounded
+                || connection.pool.evidence.latestServedSentNanos >= sentNanos + SendAuthority.FORWARDING_BOUND_NANOS
+                || connection.client.resources.isDirectOrigin(connection.pool.rules.origin())) {
+            return false;
+        }
+        held = true;
+        exchange.onUnanswered();
+        connection.client.getUnansweredRequests(connection.pool.rules).addRequest(this);
+        return true;
+    }
+
+    /** A backend that has just resumed reads its connections in any order. */
+    void releaseHold() {
+        held = false;
+        if (arrivalBounded) {
+            exchange.onArrivalBounded(Math.max(
+                    withheldArrivalNanos - connection.client.clock.getNanos(), SendAuthority.FORWARDING_BOUND_NANOS));
+        }
     }
 
     /** Restarts the timeout. */
@@ -159,7 +198,11 @@ abstract class SentRequest implements Exchange.Handle {
     void boundArrival(long delayNanos) {
         if (!arrivalBounded) {
             arrivalBounded = true;
-            exchange.onArrivalBounded(delayNanos);
+            if (held) {
+                withheldArrivalNanos = connection.client.clock.getNanos() + delayNanos;
+            } else {
+                exchange.onArrivalBounded(delayNanos);
+            }
         }
     }
 

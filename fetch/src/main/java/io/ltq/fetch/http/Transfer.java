@@ -1,5 +1,6 @@
 package io.ltq.fetch.http;
 
+import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Transfer extends SentRequest {
     private int contentLength = -1;
     private long receivedBytes;
     private boolean hasSpareWindowByte;
+    private boolean openAfterCancellation;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
         super(exchange, connection);
@@ -40,8 +42,12 @@ final class Transfer extends SentRequest {
 
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
-        recordResponse();
         int status = responseHead.getStatus();
+        recordResponse(status);
+        if (ended) {
+            closeAfterCancellation();
+            return;
+        }
         if (RequestSize.isRejection(status, exchange)) {
             abortTransfer(RequestSize.createRejection(exchange, status, "The server answered " + status));
             return;
@@ -161,6 +167,13 @@ final class Transfer extends SentRequest {
 
     /** Ends a transfer that its connection has given up. A head that needs no body remains a valid response. */
     void failTransfer(Failure failure) {
+        if (openAfterCancellation) {
+            openAfterCancellation = false;
+            if (connection.isClosedByPeer()) {
+                recordBackendResponse();
+            }
+            boundArrivalIfEnded();
+        }
         if (ended) {
             return;
         }
@@ -198,9 +211,36 @@ final class Transfer extends SentRequest {
 
     @Override
     public void cancelExchange() {
-        if (!ended) {
+        if (ended) {
+            return;
+        }
+        if (!hasHead() && !isConfirmed() && !connection.getEvidence().isConfirmedByProcess()) {
+            connection.getEvidence().seekConfirmation(this, connection.client.clock.getNanos());
+        }
+        // A server that has not received the request, or reacts to nothing, is judged by UnreadRequests.
+        if (!hasHead()
+                && isConfirmed()
+                && connection.getEvidence().measureSilenceNanos() < FetchTimes.LATE_NANOS
+                && tryHoldPermit()) {
+            openAfterCancellation = true;
+            endWithoutBody();
+            connection.client.getUnansweredRequests(connection.pool.rules).offerTransfer(this);
+        } else {
             connection.cancelTransfer(this);
             endWithoutBody();
+        }
+    }
+
+    /** Returns whether the exchange has ended, but {@link UnansweredRequests} awaits the response. */
+    boolean isOpenAfterCancellation() {
+        return openAfterCancellation;
+    }
+
+    void closeAfterCancellation() {
+        if (openAfterCancellation) {
+            openAfterCancellation = false;
+            connection.cancelTransfer(this);
+            boundArrivalIfEnded();
         }
     }
 

@@ -11,9 +11,19 @@ import java.util.Arrays;
  * <p>Invariant: two requests that use the same permit arrive more than a second apart, whatever the network delays.
  * So no second holds more arrivals than there are permits. The caller passes the current result of
  * {@link SendAuthority#getPermitGrant}, which may change between calls. After a write, at most its {@code maxInTransitCount}
- * requests can still arrive, on which the pod's next owner relies. Confined to the pod's event loop.
+ * requests can still arrive, on which the pod's next owner relies.
+ *
+ * <p>An <em>unanswered</em> request stays in transit until its origin answers a later one. Once there is one, the last three
+ * permits are spent on <em>probes</em>, one at a time and with growing gaps, which may exceed {@code maxInTransitCount}. The next
+ * owner sends nothing to a server that does not read, so that concerns only a backend behind a proxy. Confined to the pod's event loop.
  */
 final class PermitLimiter {
+    private static final int PROBE_PERMIT_COUNT = 3;
+
+    /** The probes follow each other by 10 and 50 s, so one is open until the longest pause if a proxy gives up after 60 s. */
+    private static final long FIRST_PROBE_GAP_NANOS = 10 * SendAuthority.WINDOW_NANOS;
+
+    private static final int PROBE_GAP_FACTOR = 5;
 
     private final int requestRate;
 
@@ -23,6 +33,12 @@ final class PermitLimiter {
     private int arrivedCount;
     private int reservedCount;
     private int inTransitCount;
+
+    /** Is part of {@link #inTransitCount}. */
+    private int unansweredCount;
+
+    private int probeCount;
+    private long nextProbeNanos;
 
     /** The mean time from the write of an answered request until its arrival was known. */
     private long meanArrivalNanos = SendAuthority.WINDOW_NANOS / 10;
@@ -64,6 +80,9 @@ final class PermitLimiter {
         if (getUsableCount(grant, nowNanos) <= 0) {
             return false;
         }
+        if (unansweredCount > 0 && getRegularCount(grant, nowNanos) <= 0) {
+            nextProbeNanos = nowNanos + FIRST_PROBE_GAP_NANOS * (probeCount++ == 0 ? 1 : PROBE_GAP_FACTOR);
+        }
         reservedCount--;
         inTransitCount++;
         return true;
@@ -85,6 +104,25 @@ final class PermitLimiter {
             arrivalTimes[index] = arrivalTimes[index - 1];
         }
         arrivalTimes[index] = latestArrivalNanos;
+    }
+
+    void recordUnanswered() {
+        unansweredCount++;
+    }
+
+    /** Precedes {@link #recordArrival} for an unanswered request. */
+    void releaseUnanswered() {
+        if (--unansweredCount == 0) {
+            probeCount = 0;
+            nextProbeNanos = 0;
+        }
+    }
+
+    /** Returns whether only unanswered requests hold permits, and no other is usable now. */
+    boolean isBlockedByUnanswered(PermitGrant grant, long nowNanos) {
+        return grant.permitCount() > 0
+                && getUsableCount(grant, nowNanos) <= 0
+                && reservedCount + arrivedCount + inTransitCount == unansweredCount;
     }
 
     void recordArrivalDelay(long delayNanos) {
@@ -121,10 +159,24 @@ final class PermitLimiter {
     }
 
     private int getUsableCount(PermitGrant grant, long nowNanos) {
+        int regularCount = getRegularCount(grant, nowNanos);
+        boolean allowsProbe = unansweredCount > 0
+                && regularCount <= 0
+                && nowNanos >= nextProbeNanos
+                && grant.maxInTransitCount() > 0
+                && scaleCount(grant.permitCount()) > arrivedCount + inTransitCount;
+        return allowsProbe ? 1 : regularCount;
+    }
+
+    /** Returns the number of usable permits other than that of a probe. */
+    private int getRegularCount(PermitGrant grant, long nowNanos) {
         releasePermits(nowNanos);
+        int maxInTransitCount = unansweredCount == 0
+                ? grant.maxInTransitCount()
+                : Math.min(grant.maxInTransitCount(), SendAuthority.POD_PERMIT_COUNT - PROBE_PERMIT_COUNT);
         return Math.min(
                         scaleCount(grant.permitCount()) - arrivedCount,
-                        scaleCount(grant.maxInTransitCount()) - countFutureArrivals(nowNanos))
+                        scaleCount(maxInTransitCount) - countFutureArrivals(nowNanos))
                 - inTransitCount;
     }
 

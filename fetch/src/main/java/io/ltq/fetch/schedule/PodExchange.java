@@ -27,6 +27,7 @@ final class PodExchange implements Exchange {
 
     long sentAtMillis;
     boolean arrivalBounded;
+    boolean unanswered;
     long latestArrivalNanos;
     UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
 
@@ -162,10 +163,24 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public void onUnanswered() {
+        handlers.gate().recordUnanswered(this);
+    }
+
+    @Override
+    public void onBackendSilence(long silenceNanos) {
+        if (handlers.gate().isBlockedByUnanswered(request)) {
+            handlers.stragglers().recordServerSilence(request.pod, silenceNanos);
+        }
+    }
+
+    @Override
     public boolean onHead(ResponseHead head) {
         handlers.stragglers().recordResponse(this);
         handlers.permits().recordResponse(request);
-        request.pod.limiter.recordArrivalDelay(latestArrivalNanos - startNanos);
+        if (arrivalBounded) {
+            request.pod.limiter.recordArrivalDelay(latestArrivalNanos - startNanos);
+        }
         documentHead = handlers.responses().acceptHead(this, head) ? head : null;
         return documentHead != null;
     }

@@ -152,9 +152,13 @@ final class StragglerMonitor {
     /** An unread request keeps its permit indefinitely, so queued waiters must be skipped instead of timing out in turn. */
     void recordUnreadRequest(PodExchange exchange, long silenceNanos) {
         Pod pod = exchange.request.pod;
-        if (exchange.startNanos < pod.lastResponseNanos) {
-            return;
+        if (exchange.startNanos >= pod.lastResponseNanos) {
+            recordServerSilence(pod, silenceNanos);
         }
+    }
+
+    /** Marks {@code pod} as unavailable until the next review, because its server has not reacted for {@code silenceNanos}. */
+    void recordServerSilence(Pod pod, long silenceNanos) {
         PodSilence silence = markFailing(pod, clock.getMonotonicNanos());
         silence.recordSilence(
                 Math.max(silence.getSilenceNanos(clock), silenceNanos),

@@ -93,6 +93,9 @@ final class WriteGate {
         long arrivalNanos = clock.updateTime() + delayNanos;
         exchange.arrivalBounded = true;
         exchange.latestArrivalNanos = arrivalNanos;
+        if (exchange.unanswered) {
+            pod.limiter.releaseUnanswered();
+        }
         pod.limiter.recordArrival(arrivalNanos);
         if (pod.queue != null) {
             wheel.schedulePod(
@@ -101,6 +104,18 @@ final class WriteGate {
         if (exchange.undiscoveredArrival != null) {
             exchange.undiscoveredArrival.recordArrival(arrivalNanos);
         }
+    }
+
+    /** Records that the request may be queued for a stalled backend, which lets a probe follow it. */
+    void recordUnanswered(PodExchange exchange) {
+        exchange.unanswered = true;
+        exchange.request.pod.limiter.recordUnanswered();
+        wheel.schedulePod(exchange.request.pod, clock.getNanos());
+    }
+
+    /** Returns whether the pod of {@code request} can get no request until its origin answers or its next probe is due. */
+    boolean isBlockedByUnanswered(PodRequest request) {
+        return request.pod.limiter.isBlockedByUnanswered(permits.getGrant(request.location), clock.getNanos());
     }
 
     /** Ends an exchange that was not written, and schedules its waiters again. */
