@@ -83,8 +83,8 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
             router.addLoop(new FetchLoop(router.getLoops().size(), eventLoop, connector, shared));
         }
         credentials = new CredentialRegistry(timeSource);
-        queryFetcher =
-                new ClientCredentialsFetcher((context, listener) -> openSession(context, listener, null), timeSource);
+        queryFetcher = new ClientCredentialsFetcher(
+                (context, listener) -> openSession(context, listener, null), eventLoops, timeSource);
         routeMonitor = new ConnectorRouteMonitor(connectors.get(0), router::getLocator);
         router.getLoops().forEach(FetchLoop::startTicks);
     }

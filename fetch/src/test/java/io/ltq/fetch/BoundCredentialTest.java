@@ -35,6 +35,7 @@ import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
 import io.ltq.fetch.credential.ClientCredentialsFetcher;
 import io.ltq.fetch.credential.CredentialRegistry;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -477,7 +478,8 @@ class BoundCredentialTest extends LoopbackFixture {
     private CompletableFuture<FetchResult> startQueryOnNewNode(String url, PodCredential credential) {
         long nowNanos = System.nanoTime();
         CompletableFuture<FetchResult> result = new CompletableFuture<FetchResult>().orTimeout(2, MINUTES);
-        FetchSession session = new ClientCredentialsFetcher(getFetcher(), TimeSource.SYSTEM)
+        FetchSession session = new ClientCredentialsFetcher(
+                        getFetcher(), GlobalEventExecutor.INSTANCE, TimeSource.SYSTEM)
                 .openSession(
                         new FetchContext(
                                 user, credential, nowNanos, nowNanos + MINUTES.toNanos(1), fetchTimeoutMs, 600),

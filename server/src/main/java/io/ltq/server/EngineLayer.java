@@ -82,7 +82,7 @@ public final class EngineLayer {
         engineConfig = config.engine();
         engine = new QueryEngine(
                         engineConfig,
-                        new ClientCredentialsFetcher(fetcher, time),
+                        new ClientCredentialsFetcher(fetcher, threads.queryLoops(), time),
                         time,
                         () -> admission.join().controller().selectEventLoop(),
                         threads.parsers())

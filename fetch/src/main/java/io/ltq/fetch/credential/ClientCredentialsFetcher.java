@@ -9,6 +9,7 @@ import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
+import io.netty.util.concurrent.EventExecutorGroup;
 
 /**
  * Exchanges client credentials for tokens at the query's own node, and passes those to another fetcher in the client's
@@ -21,10 +22,13 @@ public final class ClientCredentialsFetcher implements DocumentFetcher {
     record Client(CredentialScope scope, RenewingTokenSource tokens, FetcherIssuerCalls calls) {}
 
     private final DocumentFetcher delegate;
+    private final EventExecutorGroup loops;
     private final TimeSource time;
     private final Cache<CredentialScope, Client> clients;
 
-    public ClientCredentialsFetcher(DocumentFetcher delegate, TimeSource time) {
+    /** {@code loops} run the token requests, and the sessions that have client credentials. */
+    public ClientCredentialsFetcher(DocumentFetcher delegate, EventExecutorGroup loops, TimeSource time) {
+        this.loops = loops;
         this.delegate = delegate;
         this.time = time;
         clients = Caffeine.newBuilder()
@@ -40,13 +44,13 @@ public final class ClientCredentialsFetcher implements DocumentFetcher {
     public FetchSession openSession(FetchContext context, FetchListener listener) {
         return context.credential() == null
                 ? delegate.openSession(context, listener)
-                : ClientCredentialsSession.openSession(
-                        delegate, context, listener, credentials -> getClient(credentials, context.user()));
+                : CredentialSession.openSession(
+                        delegate, context, listener, loops, credentials -> getClient(credentials, context.user()));
     }
 
     private Client getClient(PodCredential.ClientCredentials credentials, String user) {
         return clients.get(CredentialScope.of(credentials), scope -> {
-            FetcherIssuerCalls calls = new FetcherIssuerCalls(delegate, user, time);
+            FetcherIssuerCalls calls = new FetcherIssuerCalls(delegate, user, loops.next(), time);
             TokenEndpointClient endpoint = new TokenEndpointClient(credentials, calls);
             return new Client(scope, new RenewingTokenSource(endpoint::requestToken, time), calls);
         });

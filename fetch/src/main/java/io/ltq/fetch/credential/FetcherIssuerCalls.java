@@ -1,7 +1,5 @@
 package io.ltq.fetch.credential;
 
-import static io.ltq.fetch.credential.CredentialThreads.EXECUTOR;
-
 import io.ltq.api.ErrorCode;
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
@@ -16,6 +14,7 @@ import io.ltq.fetch.credential.TokenEndpointClient.GrantException;
 import io.ltq.fetch.credential.TokenEndpointClient.Response;
 import io.ltq.fetch.pod.DocumentUrl;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
     private final DocumentFetcher fetcher;
     private final String user;
+    private final Executor loop;
     private final TimeSource time;
     private volatile @Nullable FetchSession openSession;
     private volatile long endedDelayNanos;
 
-    FetcherIssuerCalls(DocumentFetcher fetcher, String user, TimeSource time) {
+    FetcherIssuerCalls(DocumentFetcher fetcher, String user, Executor loop, TimeSource time) {
+        this.loop = loop;
         this.fetcher = fetcher;
         this.user = user;
         this.time = time;
@@ -38,7 +39,7 @@ final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
     @Override
     public CompletableFuture<Response> sendRequest(DocumentUrl url, PodCredential.@Nullable Dpop authentication) {
         // The caller may be a listener, which must not call the fetcher.
-        return CompletableFuture.supplyAsync(() -> fetchResult(url, authentication), EXECUTOR)
+        return CompletableFuture.supplyAsync(() -> fetchResult(url, authentication), loop)
                 .thenCompose(started -> started)
                 .thenApply(FetcherIssuerCalls::toResponse);
     }
@@ -68,7 +69,7 @@ final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
                     endedDelayNanos = delayNanos;
                     session.close();
                 },
-                EXECUTOR);
+                loop);
     }
 
     private static Response toResponse(FetchResult result) {
