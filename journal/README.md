@@ -111,6 +111,7 @@ are less strict than they once were.
 - [Sign-in with DPoP](dpop-sign-in.md)
 - [Private documents for apps](delegated-access.md)
 - [Where DPoP proofs are signed](proof-signing.md)
+- [One state machine for client credentials](credential-state.md)
 - [Defaults that were unsafe](safe-defaults.md)
 - [Idempotency keys](idempotency-keys.md)
 - [Routing calls to queries](query-routing.md)

@@ -1,4 +1,4 @@
-# A majority that includes a restarted process waits for one more (open, by decision)
+# A majority that includes a restarted process waits for one more (a documented limit)
 
 Found by an independent test of storage, run by a model. Scripts: `storage-two-crashes-one-return`,
 `storage-coordinator-majority-does-not-vote`. Both still fail, because they expect service without the wait.

@@ -1,22 +1,35 @@
-# A stalled backend behind a proxy reads more than 10 requests at once (open)
+# A stalled backend behind a proxy read more than 10 requests at once
 
 - **Found by** an independent test of the guards, run by a model. Script: `guards-nginx-stalled-backend`.
 - **Symptom:** a pod server behind nginx is paused for 30 s, and then reads 62-65 requests for one pod at once.
-- **Cause:** the permit of a request that timed out is freed once a read probe succeeds. nginx answers the probe, while the request
+- **Cause:** the permit of a request that timed out was freed once a read probe succeeded. nginx answers the probe, while the request
   waits in the backend's socket buffer.
-- **Failed attempt:** holding the permits of unanswered requests for longer. `ClusterSimulationTest` then listed working pods as
-  `pod_unavailable` or `pod_rate_limit`, which is worse than the excess.
-- **Why it is hard:** a client sees the same from a proxy with a stalled backend as from a working server that never answers some
-  requests: a connection, an answered probe, and silence. The first requires that no eleventh request follows ten unanswered ones.
-  The second can be told from it only by that request. So a client that keeps the limit here lets ten hanging URLs, which any user can
-  ask for, block a working pod on a quiet origin for as long as the longest stall that it tolerates.
-- **Not built:** keep the timed-out requests open, so that their late responses end the wait at once, and spend the three remaining permits
-  at growing intervals. That would keep the limit through a stall of about a minute, at the price of that block. nginx's own 504 after
-  60 s must then count as no response.
-- **No client can keep both promises.** Let ten requests to a pod go unanswered on a quiet origin, and let a seed of that pod arrive
-  a minute later. At server A, a proxy has queued the ten for a stalled backend. Server B has dropped them, and has since recovered.
-  Until the next request, both send the same bytes: accepted connections, acknowledgements and probe replies. A client that sends the seed
-  exceeds the limit at A. A client that does not has skipped the seed of a recovered pod at B, although `pod_unavailable` means that
-  other requests have just failed, and `ltq verify` rejects that. Holding permits back only postpones the choice, since each attempt uses one up. The same wait would
-  let ten hanging URLs [block sign-in](query-blocks-issuer-keys.md). The assumption that a server passes a request on within 0.5 s of reading it
-  excludes A and nothing else.
+- **Fix:** unless the origin is direct, a request that was cancelled unanswered, or got a 504, keeps its permit until the origin answers it or
+  a later one, or for two minutes (`UnansweredRequests`). The origin's newest such request stays open, so a backend that resumes ends the wait
+  at once. The last three permits go to single requests: one at once, one 10 s later and one 50 s after that. Other requests are skipped as `pod_unavailable`.
+- **Result:** the script's peak is 10, and a query 6 s after the resumption reads all its documents.
+- **Tests:** `StalledBackendTest`. `SuspendedServerTest.retriesTheOnlyPodOfAnOriginAfterItsStall` required an eleventh request after ten
+  unanswered ones. It now does so at a direct origin, and otherwise has a node's three standby permits.
+
+## Why it costs availability
+
+Let ten requests to a pod go unanswered on a quiet origin. At server A, a proxy has queued them for a stalled backend. Server B has dropped
+them, and has since recovered. Until the next request, both send the same bytes: accepted connections, acknowledgements and probe replies.
+A client that sends an eleventh exceeds the limit at A. One that does not skips a working pod at B. The limit is the promise, so B waits.
+
+| Case | Cost, by reasoning |
+| --- | --- |
+| Some pods of a busy origin time out, as in the benchmark | None: the origin has answered a later request before the timeout |
+| A whole origin stalls and resumes | None: the open request is answered |
+| A quiet origin drops all requests and recovers, or a user asks it for hanging URLs | The pod is skipped until its next probe or another pod's response, for two minutes at most |
+| The same after ten requests at once, which only the embedded engine or `--standby-permits 0` sends | No probe is left, so up to two minutes |
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Hold the permits for longer, and nothing else | `ClusterSimulationTest` listed working pods as `pod_unavailable` or `pod_rate_limit` |
+| Accept only the same pod's response as evidence | Not built. It would cover a proxy with a backend per pod. But ten hanging URLs could then block any pod, and [its sign-in](query-blocks-issuer-keys.md), and every stalled pod would hold a connection for two minutes |
+| Keep all timed-out requests open | Not built. They would occupy the workers that a server needs in order to answer a later one |
+
+So the limit still assumes that one origin's backends stall together. A new owner does not learn of the former owner's unanswered requests.

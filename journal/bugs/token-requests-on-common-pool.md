@@ -6,6 +6,6 @@
 
 **Cause.** The steps of a token request ran in the JDK's common pool, whose threads were all waiting for those queries.
 
-**Fix.** They run in a pool of their own, `CredentialThreads`. No other asynchronous call in `fetch`, `engine` or `embedded` lacks an executor, apart from the JDK's HTTP client in `DpopSignIn`, which the engine does not use.
+**Fix.** They got a pool of their own, and [now run on event loops](../credential-state.md). No other asynchronous call in `fetch`, `engine` or `embedded` lacks an executor, apart from the JDK's HTTP client in `DpopSignIn`, which the engine does not use.
 
 **Test.** `BoundCredentialTest.obtainsATokenWhileTheCommonPoolIsOccupied`.

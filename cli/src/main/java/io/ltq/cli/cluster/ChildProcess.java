@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A JVM that runs another ltq command, with its output in a log file. */
@@ -56,6 +58,14 @@ record ChildProcess(ProcessDescription description, Process process) {
         }
     }
 
+    /** Returns the JVM options in {@code LTQ_JAVA_OPTS}. */
+    static Stream<String> streamUserOptions() {
+        return Pattern.compile("\\S+")
+                .matcher(System.getenv().getOrDefault("LTQ_JAVA_OPTS", ""))
+                .results()
+                .map(MatchResult::group);
+    }
+
     private static List<String> createJavaCommand(List<String> jvmOptions) {
         Path home = Path.of(Objects.requireNonNull(
                         System.getProperty("ltq.home"), "the system property ltq.home is not set"))
@@ -64,10 +74,8 @@ record ChildProcess(ProcessDescription description, Process process) {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + home.resolve("bin/jvm.options"));
         command.addAll(jvmOptions);
-        Pattern.compile("\\S+")
-                .matcher(System.getenv().getOrDefault("LTQ_JAVA_OPTS", ""))
-                .results()
-                .forEach(option -> command.add(option.group()));
+        // Each child has a heap size of its own, with which the variable's could conflict.
+        streamUserOptions().filter(option -> !option.matches("-Xm[sx].*")).forEach(command::add);
         // bin/ltq sets ltq.classpath to the short, wildcard form of the class path.
         command.addAll(List.of(
                 "-cp",

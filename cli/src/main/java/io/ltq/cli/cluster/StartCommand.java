@@ -40,15 +40,21 @@ final class StartCommand implements Callable<Integer> {
             description = "The directory for data, logs and cluster.json.")
     private Path dataDirectory = Path.of("");
 
-    @Option(names = "--heap", paramLabel = "SIZE", description = "The heap of each node (default: 2g).")
-    private String heapSize = "2g";
+    @Option(
+            names = "--heap",
+            paramLabel = "SIZE",
+            description = "The heap of each node (default: -Xmx in LTQ_JAVA_OPTS, or 2g).")
+    private String heapSize = ChildProcess.streamUserOptions()
+            .filter(option -> option.startsWith("-Xmx"))
+            .reduce("-Xmx2g", (earlier, later) -> later)
+            .substring("-Xmx".length());
 
     @Mixin
     private final NodeOptions nodeOptions = new NodeOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (!heapSize.matches("[1-9]\\d*[mMgG]")) {
+        if (!heapSize.matches("[1-9]\\d*[mMgG]|[1-9]\\d{3,}[kK]|[1-9]\\d{6,}")) {
             throw new IllegalArgumentException("--heap must be a size such as 512m or 2g, got " + heapSize);
         }
         ClusterLayout layout = new ClusterLayout(dataDirectory, nodeCount, 3, basePort, zoneCount);
