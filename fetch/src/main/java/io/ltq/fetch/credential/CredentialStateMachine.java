@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether one query's requests are sent, held, repeated or failed while ltq obtains its tokens. Each credential that the
  * session gets is a new <em>generation</em>. A rejected request is repeated at most once, and only in a later generation.
  *
- * <p>Invariant: {@link #awaitedToken} is present exactly in the states {@code SUSPECT} and {@code RENEWING}, and nothing is held
+ * <p>Invariant: one token is awaited exactly in the states {@code SUSPECT} and {@code RENEWING}, and nothing is held
  * in the others. Confined to {@link #loop}, which also runs its timer.
  */
 final class CredentialStateMachine {
@@ -65,7 +65,6 @@ final class CredentialStateMachine {
 
     private @Nullable Client client;
     private PodCredential.@Nullable Dpop token;
-    private @Nullable CompletableFuture<PodCredential.Dpop> awaitedToken;
 
     CredentialStateMachine(EventExecutor loop, FetchSession session, FetchListener listener) {
         this.loop = loop;
@@ -90,7 +89,6 @@ final class CredentialStateMachine {
     void replaceCredential(PodCredential credential, @Nullable Client newClient) {
         client = newClient;
         token = null;
-        awaitedToken = null;
         state = State.VALID;
         generation++;
         if (newClient == null) {
@@ -115,7 +113,7 @@ final class CredentialStateMachine {
         } else if (sent.generation() != generation && state != State.RENEWING) {
             sendRequest(sent.request());
             session.flushRequests();
-        } else if (awaitedToken != null) {
+        } else if (isAwaitingToken()) {
             heldRejections.add(new Rejection(sent.request(), result));
         } else if (state == State.VALID && client != null && token != null) {
             heldRejections.add(new Rejection(sent.request(), result));
@@ -130,8 +128,12 @@ final class CredentialStateMachine {
         session.close();
     }
 
+    private boolean isAwaitingToken() {
+        return state == State.SUSPECT || state == State.RENEWING;
+    }
+
     private void updateState() {
-        if (client != null && awaitedToken == null) {
+        if (client != null && !isAwaitingToken()) {
             awaitToken(State.RENEWING, client, client.tokens().getToken());
         } else if (state != State.RENEWING) {
             sendHeldRequests();
@@ -140,20 +142,20 @@ final class CredentialStateMachine {
 
     private void awaitToken(State waitingState, Client tokenClient, CompletableFuture<PodCredential.Dpop> future) {
         state = waitingState;
-        awaitedToken = future;
         if (future.isDone()) {
             acceptToken(tokenClient, future);
         } else {
-            future.whenComplete((issued, failure) -> submitTask(() -> acceptToken(tokenClient, future)));
+            int awaitedGeneration = generation;
+            future.whenComplete((issued, failure) -> submitTask(() -> {
+                if (generation == awaitedGeneration) {
+                    acceptToken(tokenClient, future);
+                }
+            }));
         }
     }
 
     /** {@code future} is done. */
     private void acceptToken(Client tokenClient, CompletableFuture<PodCredential.Dpop> future) {
-        if (!future.equals(awaitedToken)) {
-            return;
-        }
-        awaitedToken = null;
         Throwable failure = future.handle((issued, error) -> error).join();
         boolean isReplaced = failure == null && !future.join().equals(token);
         if (isReplaced) {
