@@ -11,8 +11,10 @@ import io.ltq.engine.simulation.Simulation;
 import io.ltq.engine.spi.FetchResult;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,6 +137,26 @@ class TopKTest {
 
         assertThat(DemandFixture.listPaths(query)).contains("a", "b", "c", "e");
         assertThat(DemandFixture.listSpeculativePaths(query)).isSubsetOf("d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'x'", "'2020-01-01T00:00:00Z'^^xsd:dateTime"})
+    void reviewOfTimesEndsEarlyOnlyIfNoOtherKeyFollows(String lastKey) {
+        web.putTurtle("c/", """
+                @prefix xsd: <http://www.w3.org/2001/XMLSchema#> .
+                <c/> ldp:contains <a>, <b>, <c>, <d>, <e> .
+                <a> :n '2026-01-03T00:00:00Z'^^xsd:dateTime . <b> :n '2026-01-02T00:00:00Z'^^xsd:dateTime .
+                <c> :n '2026-01-02T02:00:00+02:00'^^xsd:dateTime . <d> :n '2026-01-01T00:00:00'^^xsd:dateTime .
+                <e> :n %s .""".formatted(lastKey));
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :text 'Hello' ."));
+
+        QueryHandle query = fixture.runQuery(
+                "SELECT ?m { <c/> ldp:contains ?m . ?m :n ?n ; :text ?text } ORDER BY DESC(?n) ?m LIMIT 2", 2);
+
+        Set<String> demandedPaths = new HashSet<>(DemandFixture.listPaths(query));
+        DemandFixture.listSpeculativePaths(query).forEach(demandedPaths::remove);
+        assertThat(demandedPaths)
+                .isEqualTo(lastKey.equals("'x'") ? Set.of("c/", "a", "b", "c", "e") : Set.of("c/", "a", "b", "c"));
     }
 
     @Test

@@ -118,6 +118,7 @@ public final class Expression {
         for (Expr argument : call.getArgs()) {
             arguments.add(compileTree(argument, slotOfVariable));
         }
-        return new MeteredCall(FunctionLibrary.createCall(call, arguments));
+        return UtcComparison.wrapIfApplicable(
+                call, arguments, new MeteredCall(FunctionLibrary.createCall(call, arguments)));
     }
 }

@@ -86,6 +86,10 @@ public final class ExpressionContext extends FunctionEnvBase {
         return now;
     }
 
+    TermDictionary getDictionary() {
+        return dictionary;
+    }
+
     StepBudget getBudget() {
         return budget;
     }

@@ -4,12 +4,14 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.engine.evaluation.expression.ContextFunction.Implementation;
 import io.ltq.engine.evaluation.expression.TemporalFunctions.Field;
+import io.ltq.engine.rdf.TermDictionary;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.jena.datatypes.TypeMapper;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
+import org.apache.jena.sparql.expr.E_Bound;
 import org.apache.jena.sparql.expr.E_Function;
 import org.apache.jena.sparql.expr.E_IRI;
 import org.apache.jena.sparql.expr.E_If;
@@ -46,6 +48,13 @@ final class FunctionLibrary {
         if (call instanceof E_OneOfBase) {
             Expr test = createMembershipTest(arguments);
             return call instanceof E_NotOneOf ? new E_LogicalNot(test) : test;
+        }
+        if (call instanceof E_Bound && arguments.get(0) instanceof SlotVariable variable) {
+            // Jena's would decode the value.
+            return new ContextFunction(
+                    new ExprList(),
+                    (values, context) ->
+                            NodeValue.booleanReturn(context.getCurrentTerm(variable.getSlot()) != TermDictionary.NONE));
         }
         if (call instanceof E_If) {
             return new E_If(toCondition(arguments.get(0)), arguments.get(1), arguments.get(2));

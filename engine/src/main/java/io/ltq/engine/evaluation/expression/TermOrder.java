@@ -1,5 +1,6 @@
 package io.ltq.engine.evaluation.expression;
 
+import static io.ltq.engine.evaluation.expression.UtcDateTimes.NO_TIME;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.evaluation.state.StateRegistry;
@@ -7,11 +8,9 @@ import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.rdf.TermEncoding;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.expr.nodevalue.NodeValueNode;
 
@@ -28,6 +27,7 @@ public final class TermOrder {
     private static final int NUMBER = 4;
     private static final int BOOLEAN = 5;
     private static final int FIRST_TEMPORAL_TYPE = 6;
+    private static final int DATE_TIME = FIRST_TEMPORAL_TYPE + TemporalValue.Type.DATE_TIME.ordinal();
     private static final int DURATION = FIRST_TEMPORAL_TYPE + TemporalValue.Type.values().length;
     private static final int NO_VALUE = DURATION + 1;
 
@@ -45,12 +45,14 @@ public final class TermOrder {
     /** The number of bytes of a term's encoding before its language tag or datatype. */
     private final Int2IntOpenHashMap lexicalLengths = new Int2IntOpenHashMap();
 
-    private final IntSet utcTerms = new IntOpenHashSet();
+    /** The classified {@link UtcDateTimes}, which are in neither {@link #kinds} nor {@link #magnitudes}. */
+    private final Int2LongOpenHashMap epochMillisByTerm = new Int2LongOpenHashMap();
 
     public TermOrder(TermDictionary dictionary, ExpressionContext context, StateRegistry registry) {
         this.dictionary = dictionary;
         this.context = context;
         this.registry = registry;
+        epochMillisByTerm.defaultReturnValue(NO_TIME);
     }
 
     /** Orders by value, and equal values by spelling, so that only the same term ties. */
@@ -65,6 +67,11 @@ public final class TermOrder {
             return Integer.compare(first, second);
         }
         context.getBudget().chargeSteps(1);
+        long firstMillis = epochMillisByTerm.get(first);
+        long secondMillis = firstMillis == NO_TIME ? NO_TIME : epochMillisByTerm.get(second);
+        if (secondMillis != NO_TIME) {
+            return Long.compare(firstMillis, secondMillis);
+        }
         int kind = getKind(first);
         int order = Integer.compare(kind, getKind(second));
         return order != 0 ? order : compareWithinKind(kind, first, second);
@@ -79,9 +86,9 @@ public final class TermOrder {
         return order != 0 ? order : compareSuffixes(first, second);
     }
 
-    /** Returns true only if both terms are times in UTC and differ, so that {@code <} agrees with this order. */
-    public boolean areDistinctUtcTimes(int first, int second) {
-        return utcTerms.contains(first) && utcTerms.contains(second) && magnitudes.get(first) != magnitudes.get(second);
+    /** Returns whether {@code term} is a dateTime. Those are adjacent in this order, and {@code <} agrees with it on them. */
+    public boolean isDateTime(int term) {
+        return getKind(term) == DATE_TIME;
     }
 
     private int compareWithinKind(int kind, int first, int second) {
@@ -95,7 +102,7 @@ public final class TermOrder {
         if (kind < NUMBER) {
             return compareLexicalForms(first, second);
         }
-        int order = Double.compare(magnitudes.get(first), magnitudes.get(second));
+        int order = Double.compare(getMagnitude(first), getMagnitude(second));
         return order != 0 ? order : compareExactly(context.decodeValue(first), context.decodeValue(second));
     }
 
@@ -169,26 +176,31 @@ public final class TermOrder {
                         - dictionary.getOffset(literal));
     }
 
+    private double getMagnitude(int term) {
+        long epochMillis = epochMillisByTerm.get(term);
+        return epochMillis == NO_TIME ? magnitudes.get(term) : epochMillis / 1e3;
+    }
+
     private int getKind(int term) {
-        int kind = kinds.getOrDefault(term, -1);
-        if (kind < 0) {
-            kind = classifyTerm(term);
-            kinds.put(term, kind);
-            registry.addRetainedBytes(BYTES_PER_CACHED_TERM);
+        int kind = epochMillisByTerm.containsKey(term) ? DATE_TIME : kinds.getOrDefault(term, -1);
+        if (kind >= 0) {
+            return kind;
         }
+        registry.addRetainedBytes(BYTES_PER_CACHED_TERM);
+        long epochMillis = UtcDateTimes.findEpochMillis(dictionary, term);
+        if (epochMillis != NO_TIME) {
+            context.getBudget().chargeSteps(1);
+            epochMillisByTerm.put(term, epochMillis);
+            return DATE_TIME;
+        }
+        kind = classifyTerm(term);
+        kinds.put(term, kind);
         return kind;
     }
 
     private int classifyTerm(int term) {
         if (!dictionary.isLiteral(term)) {
             return dictionary.isIri(term) ? IRI : BLANK_NODE;
-        }
-        OptionalLong epochMillis = UtcDateTimes.findEpochMillis(dictionary.decodeTerm(term));
-        if (epochMillis.isPresent()) {
-            context.getBudget().chargeSteps(1);
-            utcTerms.add(term);
-            magnitudes.put(term, epochMillis.getAsLong() / 1e3);
-            return FIRST_TEMPORAL_TYPE + TemporalValue.Type.DATE_TIME.ordinal();
         }
         NodeValue value = context.decodeValue(term);
         if (value.isNumber()) {

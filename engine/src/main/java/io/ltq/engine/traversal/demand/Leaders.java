@@ -73,12 +73,23 @@ final class Leaders {
 
     /** Applies the filter of the link queries, under which a key that {@code <} cannot compare is never after. */
     boolean isAfterThreshold(int key) {
+        int threshold = getThreshold();
+        if (threshold == NONE || compareKeys(key, threshold) <= 0) {
+            return false;
+        }
+        if (areDateTimes(key, threshold)) {
+            return context.getTermOrder().compareValues(key, threshold) != 0;
+        }
         operands[KEY_SLOT] = key;
-        operands[THRESHOLD_SLOT] = getThreshold();
-        return getThreshold() != NONE
-                && compareKeys(key, getThreshold()) > 0
-                && (context.getTermOrder().areDistinctUtcTimes(key, getThreshold())
-                        || sortsAfter.testRow(operands, context.getExpressions()));
+        operands[THRESHOLD_SLOT] = threshold;
+        return sortsAfter.testRow(operands, context.getExpressions());
+    }
+
+    /** If so, {@code <} orders them and all keys between them as the query does. */
+    boolean areDateTimes(int firstKey, int secondKey) {
+        context.getBudget().startSlice(Integer.MAX_VALUE);
+        return context.getTermOrder().isDateTime(firstKey)
+                && context.getTermOrder().isDateTime(secondKey);
     }
 
     void addDocument(Document document) {

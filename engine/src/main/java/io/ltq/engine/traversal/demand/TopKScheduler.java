@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <em>window</em> is the best keys from which the target number of rows is expected; its links are released at
  * once. While listings are still arriving, the target is the share of OFFSET + LIMIT that the listings read so far are
- * likely to keep. A <em>review</em> updates the leaders and compares every key with the threshold. If the window's rows
+ * likely to keep. A <em>review</em> updates the leaders and compares the keys with the threshold. If the window's rows
  * and open requests fall short of the target, the window grows, by twice as much each time. A review is due when half of
  * the provisional requests are answered, and after every response once only those are open. So neither growth nor the
  * end waits for a stalled pod. See journal/demand-top-k.md.
@@ -199,15 +199,18 @@ final class TopKScheduler {
 
     private int continueReview(Iterator<KeyGroup> remainingGroups, int stepBudget) {
         int stepCount = 1;
-        for (; stepCount < stepBudget && remainingGroups.hasNext(); stepCount += STEPS_PER_KEY) {
+        boolean isRestExcluded = false;
+        for (; stepCount < stepBudget && !isRestExcluded && remainingGroups.hasNext(); stepCount += STEPS_PER_KEY) {
             KeyGroup group = remainingGroups.next();
             if (!group.isAfterThreshold(leaders)) {
                 group.collectUrlTerms(leadingUrlTerms);
                 releasedCount += isClosed && !hasChanges ? group.releaseLinks(gate) : 0;
                 hasUnreleasedLeaders |= group.hasUnreleasedLinks();
+            } else {
+                isRestExcluded = leaders.areDateTimes(group.key, groups.lastKey());
             }
         }
-        if (!remainingGroups.hasNext()) {
+        if (isRestExcluded || !remainingGroups.hasNext()) {
             unreviewedGroups = null;
             if (!isClosed) {
                 concludeReview();

@@ -34,7 +34,7 @@ class UtcDateTimesTest {
                             random.nextInt(61),
                             random.nextInt(62),
                             random.nextBoolean() ? "" : ".%03d".formatted(random.nextInt(1_000))));
-            OptionalLong epochMillis = UtcDateTimes.findEpochMillis(term);
+            OptionalLong epochMillis = findEpochMillis(term);
             if (epochMillis.isPresent()) {
                 parsedCount++;
                 NodeValue expected = NodeValue.makeNode(TermEncoding.toNode(term));
@@ -53,17 +53,25 @@ class UtcDateTimesTest {
                 "2026-01-01T00:00:00+01:00",
                 "2026-01-01T24:00:00Z",
                 "2026-02-29T00:00:00Z",
+                "2026-01-01 00:00:00Z",
+                "2026-01-0:T00:00:00Z",
                 "2026-01-01T00:00:00.0001Z",
                 ""
             })
     void leavesOtherFormsToJena(String lexicalForm) {
-        assertThat(UtcDateTimes.findEpochMillis(createDateTime(lexicalForm))).isEmpty();
+        assertThat(findEpochMillis(createDateTime(lexicalForm))).isEmpty();
     }
 
     @Test
     void ignoresString() {
-        assertThat(UtcDateTimes.findEpochMillis(RdfTerm.ofLiteral("2026-01-01T00:00:00Z", null, null)))
+        assertThat(findEpochMillis(RdfTerm.ofLiteral("2026-01-01T00:00:00Z", null, null)))
                 .isEmpty();
+    }
+
+    private static OptionalLong findEpochMillis(RdfTerm term) {
+        byte[] bytes = TermEncoding.encodeNode(TermEncoding.toNode(term));
+        long epochMillis = UtcDateTimes.findEpochMillis(bytes, 0, bytes.length);
+        return epochMillis == UtcDateTimes.NO_TIME ? OptionalLong.empty() : OptionalLong.of(epochMillis);
     }
 
     private static RdfTerm createDateTime(String lexicalForm) {
