@@ -23,7 +23,7 @@ final class OriginEquivalence implements Hash.Strategy<String> {
         return end == findOriginEnd(otherUrl) && url.regionMatches(0, otherUrl, 0, end);
     }
 
-    private static int findOriginEnd(String url) {
+    static int findOriginEnd(String url) {
         int pathStart = UrlNormalizer.findPathStart(url);
         return pathStart < 0 ? url.length() : pathStart;
     }

@@ -14,19 +14,39 @@ public final class PodLocation {
     private final int originIndex;
 
     /** The key is the first {@code keyLength} characters of {@code text}, of which only ASCII letters may be in upper case. */
-    PodLocation(String text, int keyLength, int shard, OriginRules rules, boolean matchedPattern, int originIndex) {
+    PodLocation(
+            String text,
+            int keyLength,
+            long keyHash,
+            int shard,
+            OriginRules rules,
+            boolean matchedPattern,
+            int originIndex) {
         this.text = text;
         this.keyLength = keyLength;
         this.shard = shard;
         this.rules = rules;
         this.matchedPattern = matchedPattern;
         this.originIndex = originIndex;
-        keyHash = KeyedHash.hashPrefix(text, keyLength, true);
+        this.keyHash = keyHash;
     }
 
     /** Returns the {@link #keyHash} of a location whose key is {@code podKey}. */
     public static long hashKey(String podKey) {
-        return KeyedHash.hashPrefix(podKey, podKey.length(), true);
+        int originLength = OriginEquivalence.findOriginEnd(podKey);
+        return hashKey(KeyedHash.hashText(podKey.substring(0, originLength)), podKey, originLength, podKey.length());
+    }
+
+    /** The hash of a named origin is computed once, so that a URL costs only its path. */
+    static long hashKey(long originHash, String text, int pathStart, int keyLength) {
+        return KeyedHash.extendHash(originHash, text, pathStart, keyLength, true);
+    }
+
+    /** Returns a keyed hash of {@code url}, which has this location. Equal URLs of one pod have equal hashes. */
+    public long hashUrl(DocumentUrl url) {
+        String urlText = url.text();
+        return KeyedHash.extendHash(keyHash, urlText, url.pathStart(), urlText.length(), false)
+                + url.representation().ordinal();
     }
 
     /** Returns the pod's root in lower case and without a trailing slash; the origin if no pattern matched. */

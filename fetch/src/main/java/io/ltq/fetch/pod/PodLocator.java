@@ -24,7 +24,7 @@ public final class PodLocator {
     /** Of two patterns that match, the one with more path segments applies, whatever their order in the policy. */
     private static final Comparator<UrlPattern> DEEPEST_FIRST = Comparator.comparingInt(pattern -> -pattern.getDepth());
 
-    private record NamedOrigin(int index, OriginRules rules, List<UrlPattern> patterns) {}
+    private record NamedOrigin(int index, long hash, OriginRules rules, List<UrlPattern> patterns) {}
 
     private final FetchPolicy policy;
     private final OriginSet allowedOrigins;
@@ -65,7 +65,10 @@ public final class PodLocator {
                         .toList();
                 List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
                         applicable.stream().map(UrlPattern::getPath).toList(), unused -> applicable);
-                namedOrigins.put(origin, new NamedOrigin(namedOrigins.size(), createRules(origin, true), shared));
+                namedOrigins.put(
+                        origin,
+                        new NamedOrigin(
+                                namedOrigins.size(), KeyedHash.hashText(origin), createRules(origin, true), shared));
             }
         }
     }
@@ -102,7 +105,7 @@ public final class PodLocator {
         if (named == null || keyEnd < 0) {
             return locatePod(url).shard();
         }
-        return computeShard(url.text(), keyEnd, named.index());
+        return computeShard(named.rules().origin(), url.text(), keyEnd, named.index());
     }
 
     public PodLocation locatePod(DocumentUrl url) {
@@ -112,17 +115,23 @@ public final class PodLocator {
         boolean isPlain = hasPlainPod(url);
         String text = isPlain ? url.text() : toIdentityForm(url);
         int keyEnd = findKeyEnd(text, url.pathStart(), rules.origin(), named);
-        if (keyEnd < 0) {
-            String origin = rules.origin();
-            return new PodLocation(
-                    origin, origin.length(), computeShard(origin, origin.length(), -1), rules, false, originIndex);
-        }
+        String origin = rules.origin();
+        long originHash = named == null ? KeyedHash.hashText(origin) : named.hash();
+        boolean matchedPattern = keyEnd >= 0;
+        keyEnd = matchedPattern ? keyEnd : origin.length();
         if (!isPlain) {
             // The identity form may have letters beyond ASCII.
             text = text.substring(0, keyEnd).toLowerCase(Locale.ROOT);
             keyEnd = text.length();
         }
-        return new PodLocation(text, keyEnd, computeShard(text, keyEnd, originIndex), rules, true, originIndex);
+        return new PodLocation(
+                text,
+                keyEnd,
+                PodLocation.hashKey(originHash, text, origin.length(), keyEnd),
+                computeShard(origin, text, keyEnd, matchedPattern ? originIndex : -1),
+                rules,
+                matchedPattern,
+                originIndex);
     }
 
     /** Only the part of the path that a pattern matches must be in identity form, and nearly always is. */
@@ -149,9 +158,9 @@ public final class PodLocator {
     }
 
     /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */
-    private int computeShard(String text, int keyLength, int originIndex) {
-        int podKeyHash = 0;
-        for (int index = 0; index < keyLength; index++) {
+    private int computeShard(String origin, String text, int keyLength, int originIndex) {
+        int podKeyHash = origin.hashCode();
+        for (int index = origin.length(); index < keyLength; index++) {
             podKeyHash = 31 * podKeyHash + AsciiString.toLowerCase(text.charAt(index));
         }
         int hash = HashCommon.murmurHash3(podKeyHash) & (HALF_SHARD_COUNT - 1);

@@ -62,19 +62,19 @@ final class StatePrefetcher implements ExchangePrefetcher {
             sum += podTable.loadSlot(waiter.location.keyHash()) + requestIndex.loadSlot(waiter.urlHash);
         }
         for (int index = 0; index < waiterCount; index++) {
-            int hashCode = waiters[index].url.hashCode();
+            int hashCode = waiters[index].urlHashCode;
             sum += history.loadSlot(hashCode) + cache.loadSlot(hashCode);
         }
         for (int index = 0; index < waiterCount; index++) {
             addPod(podTable.findPod(waiters[index].location.keyHash()));
         }
         for (int index = 0; index < waiterCount; index++) {
-            sum += cache.loadEntry(waiters[index].url.hashCode());
+            sum += cache.loadEntry(waiters[index].urlHashCode);
         }
         loadPods();
         loadQueues();
         for (int index = 0; index < waiterCount; index++) {
-            cache.prefetchContent(waiters[index].url.hashCode(), prefetcher);
+            cache.prefetchContent(waiters[index].urlHashCode, prefetcher);
         }
         endBatch(sum);
     }

@@ -16,7 +16,6 @@ import io.ltq.fetch.credential.Credential;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
-import io.ltq.fetch.pod.KeyedHash;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +31,11 @@ public final class Waiter {
     final int requestId;
     final DocumentUrl url;
 
+    /** That of {@link #url}, computed while its text was in the processor's cache. */
+    final int urlHashCode;
+
     /** The key of {@link #url} in the {@link RequestIndex}. */
-    final long urlHash;
+    long urlHash;
 
     final FetchPriority priority;
     PodLocator locator;
@@ -85,7 +87,7 @@ public final class Waiter {
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
-        urlHash = KeyedHash.hashPrefix(url.text(), url.text().length(), false) + url.hashCode();
+        urlHashCode = url.hashCode();
         requiresCredential = TokenGrant.isRequestedBy(url);
         locatePod(locator);
     }
@@ -140,6 +142,7 @@ public final class Waiter {
     private void locatePod(PodLocator currentLocator) {
         locator = currentLocator;
         location = currentLocator.locatePod(url);
+        urlHash = location.hashUrl(url);
         pendingToken = null;
         updateCredential();
     }
