@@ -115,7 +115,7 @@ final class RequestServer {
         flushSessions();
         ServedSession session = sessions.remove(input.readLong());
         session.localSession.close();
-        session.bodies.close();
+        session.closeBodies();
     }
 
     void readChunkRequest(ByteBuf input) {
@@ -155,13 +155,16 @@ final class RequestServer {
     }
 
     void releaseExpiredReservations() {
-        sessions.values().forEach(session -> session.bodies.releaseExpiredReservations());
+        for (ServedSession session : sessions.values()) {
+AnnouncedBodies.Session bodies = session.bodies;
+if (bodies != null) { bodies.releaseExpiredReservations(); }
+}
     }
 
     void reportFaultDelays() {
         for (ServedSession session : sessions.values()) {
             long increaseNanos = session.localSession.getFaultDelayNanos()
-                    + session.bodies.getWaitNanos()
+                    + session.getBodyWaitNanos()
                     - session.reportedDelayNanos;
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
@@ -182,7 +185,7 @@ final class RequestServer {
         boolean hasLease = context.membership().hasLease();
         Map<Long, RetainedSession> retainedById = new HashMap<>();
         for (ServedSession session : sessions.values()) {
-            session.bodies.close();
+            session.closeBodies();
             if (hasLease && session.fetchContext.queryHash() != FetchContext.NO_QUERY_HASH) {
                 retainedById.put(session.id, new RetainedSession(session.fetchContext, session.localSession));
             } else {
@@ -225,8 +228,14 @@ final class RequestServer {
         private final FetchContext fetchContext;
         private final FetchSession localSession;
         private final LinkFollower follower = new LinkFollower(shardFunction);
-        private final AnnouncedBodies.Session bodies = announcedBodies.openSession();
-        private int unflushedRequestCount;
+        
+/** Null until the first large body. Each tick visits thousands of sessions, of which few have one. */
+private volatile AnnouncedBodies.@Nullable Session bodies;
+
+        /** Guarded by this. */
+private boolean hasClosedBodies;
+
+private int unflushedRequestCount;
         private long reportedDelayNanos;
 
         /** Receives the results once the connection is lost; completes when the history is decoded. */
@@ -269,7 +278,7 @@ final class RequestServer {
 
         /** Runs on any thread. */
         private void announceDocument(int requestNumber, Fetched document) {
-            long bodyId = bodies.addBody(document.body(), () -> queueReturn(requestNumber));
+            long bodyId = getOrOpenBodies().addBody(document.body(), () -> queueReturn(requestNumber));
             if (bodyId != AnnouncedBodies.NO_BODY_ID) {
                 connection.sendMessage(
                         output -> writeLargeResult(output, requestNumber, bodyId, document),
@@ -292,7 +301,28 @@ final class RequestServer {
             });
         }
 
-        private void requestDocument(int requestNumber, String url) {
+        private synchronized AnnouncedBodies.Session getOrOpenBodies() {
+AnnouncedBodies.Session current = bodies;
+if (current == null) {
+current = announcedBodies.openSession();
+bodies = current;
+if (hasClosedBodies) { current.close(); }
+}
+return current;
+}
+
+private synchronized void closeBodies() {
+hasClosedBodies = true;
+AnnouncedBodies.Session current = bodies;
+if (current != null) { current.close(); }
+}
+
+private long getBodyWaitNanos() {
+AnnouncedBodies.Session current = bodies;
+return current == null ? 0 : current.getWaitNanos();
+}
+
+private void requestDocument(int requestNumber, String url) {
             localSession.requestDocument(requestNumber, url, RequestNumber.getPriority(requestNumber));
             if (unflushedRequestCount++ == 0) {
                 unflushedSessions.add(this);
