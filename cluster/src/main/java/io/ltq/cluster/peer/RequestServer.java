@@ -156,16 +156,17 @@ final class RequestServer {
 
     void releaseExpiredReservations() {
         for (ServedSession session : sessions.values()) {
-AnnouncedBodies.Session bodies = session.bodies;
-if (bodies != null) { bodies.releaseExpiredReservations(); }
-}
+            AnnouncedBodies.Session bodies = session.bodies;
+            if (bodies != null) {
+                bodies.releaseExpiredReservations();
+            }
+        }
     }
 
     void reportFaultDelays() {
         for (ServedSession session : sessions.values()) {
-            long increaseNanos = session.localSession.getFaultDelayNanos()
-                    + session.getBodyWaitNanos()
-                    - session.reportedDelayNanos;
+            long increaseNanos =
+                    session.localSession.getFaultDelayNanos() + session.getBodyWaitNanos() - session.reportedDelayNanos;
             if (increaseNanos > 0) {
                 session.reportedDelayNanos += increaseNanos;
                 if (session.localSession.hasPoolDelay()) {
@@ -228,14 +229,14 @@ if (bodies != null) { bodies.releaseExpiredReservations(); }
         private final FetchContext fetchContext;
         private final FetchSession localSession;
         private final LinkFollower follower = new LinkFollower(shardFunction);
-        
-/** Null until the first large body. Each tick visits thousands of sessions, of which few have one. */
-private volatile AnnouncedBodies.@Nullable Session bodies;
+
+        /** Null until the first large body. Each tick visits thousands of sessions, of which few have one. */
+        private volatile AnnouncedBodies.@Nullable Session bodies;
 
         /** Guarded by this. */
-private boolean hasClosedBodies;
+        private boolean hasClosedBodies;
 
-private int unflushedRequestCount;
+        private int unflushedRequestCount;
         private long reportedDelayNanos;
 
         /** Receives the results once the connection is lost; completes when the history is decoded. */
@@ -302,27 +303,31 @@ private int unflushedRequestCount;
         }
 
         private synchronized AnnouncedBodies.Session getOrOpenBodies() {
-AnnouncedBodies.Session current = bodies;
-if (current == null) {
-current = announcedBodies.openSession();
-bodies = current;
-if (hasClosedBodies) { current.close(); }
-}
-return current;
-}
+            AnnouncedBodies.Session current = bodies;
+            if (current == null) {
+                current = announcedBodies.openSession();
+                bodies = current;
+                if (hasClosedBodies) {
+                    current.close();
+                }
+            }
+            return current;
+        }
 
-private synchronized void closeBodies() {
-hasClosedBodies = true;
-AnnouncedBodies.Session current = bodies;
-if (current != null) { current.close(); }
-}
+        private synchronized void closeBodies() {
+            hasClosedBodies = true;
+            AnnouncedBodies.Session current = bodies;
+            if (current != null) {
+                current.close();
+            }
+        }
 
-private long getBodyWaitNanos() {
-AnnouncedBodies.Session current = bodies;
-return current == null ? 0 : current.getWaitNanos();
-}
+        private long getBodyWaitNanos() {
+            AnnouncedBodies.Session current = bodies;
+            return current == null ? 0 : current.getWaitNanos();
+        }
 
-private void requestDocument(int requestNumber, String url) {
+        private void requestDocument(int requestNumber, String url) {
             localSession.requestDocument(requestNumber, url, RequestNumber.getPriority(requestNumber));
             if (unflushedRequestCount++ == 0) {
                 unflushedSessions.add(this);

@@ -138,14 +138,19 @@ class PodLocatorTest {
                 .containsExactly("https://a.sub.test");
     }
 
-/** Pods with one hash share a limit. Short keys that differ in length and in a digit are the likeliest to collide. */
-@ParameterizedTest
-@ValueSource(strings = {"", "u", "us", "usr"})
-void givesSimilarPodsDistinctHashesThatTheirKeysHaveToo(String namePrefix) {
-PodLocator similar = PodLocator.of(new FetchPolicy(List.of("https://pods.test/*/"), List.of(), List.of(), List.of(), false));
-List<PodLocation> locations = IntStream.range(0, 100_000).mapToObj(index -> similar.locatePod(DocumentUrl.parse("https://pods.test/" + namePrefix + index + "/a"))).toList();
+    /** Pods with one hash share a limit. Short keys that differ in length and in a digit are the likeliest to collide. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "u", "us", "usr"})
+    void givesSimilarPodsDistinctHashesThatTheirKeysHaveToo(String namePrefix) {
+        PodLocator similar =
+                PodLocator.of(new FetchPolicy(List.of("https://pods.test/*/"), List.of(), List.of(), List.of(), false));
+        List<PodLocation> locations = IntStream.range(0, 100_000)
+                .mapToObj(
+                        index -> similar.locatePod(DocumentUrl.parse("https://pods.test/" + namePrefix + index + "/a")))
+                .toList();
 
-assertThat(locations.stream().mapToLong(PodLocation::keyHash).distinct().count()).isEqualTo(locations.size());
-assertThat(locations).allMatch(location -> location.keyHash() == PodLocation.hashKey(location.podKey()));
-}
+        assertThat(locations.stream().mapToLong(PodLocation::keyHash).distinct().count())
+                .isEqualTo(locations.size());
+        assertThat(locations).allMatch(location -> location.keyHash() == PodLocation.hashKey(location.podKey()));
+    }
 }
