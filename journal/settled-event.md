@@ -21,6 +21,9 @@ A request is taken to be sent one second after the tenth request before it to th
 one is still open, the later one waits behind it and does not count. Waits behind other queries are not seen. They
 make a straggler, which suits the user: that document will be late either way.
 
+A prefetched document counts as open from its prefetch, if it was among its pod's first five of that second. At first it counted from
+when the rule reached it, so a dead pod's document delayed the hint by the very round trips that prefetching saves.
+
 ## Cost
 
 One `int` per document, dropped at the hint. An idle slice checks a single witness, the request that was last found to be recent,

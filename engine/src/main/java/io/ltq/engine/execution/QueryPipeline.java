@@ -133,6 +133,7 @@ final class QueryPipeline {
                         fetcher,
                         query.getRule().scope(),
                         services.getTimeSource(),
+                        services.podKeys(),
                         dictionary,
                         reusedEntries);
         long startEpochMillis = services.getTimeSource().getEpochMillis() - timings.getElapsedMillis() + 1;

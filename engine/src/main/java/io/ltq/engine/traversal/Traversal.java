@@ -193,7 +193,7 @@ public final class Traversal {
         } else if (frontier.getOpenCount() == 0 && !hasWork()) {
             documents.getRedirects().failDeferredRedirects();
         }
-        boolean hasUnsentPrefetches = refresh != null && refresh.sendPrefetches();
+        boolean hasUnsentPrefetches = refresh != null && refresh.sendPrefetches(nowMillis);
         return openedCount == REQUESTS_PER_BATCH
                 || hasUnsentPrefetches
                 || (hasUnsentRequests() && !isBackgroundPaused());
@@ -411,7 +411,8 @@ public final class Traversal {
         boolean isChanged = refresh != null
                 && refresh.declareDocument(
                         document.getUrlTerm(), required.getIndexes().contains(document.getIndex()), isSeed);
-        stragglers.openRequest(document.getIndex(), nowMillis, isSeed || isChanged);
+        int sentAtMillis = refresh == null ? nowMillis : refresh.estimateSendMillis(document.getUrlTerm(), nowMillis);
+        stragglers.openRequest(document.getIndex(), sentAtMillis, isSeed || isChanged);
         times.openRequest(document.getIndex(), nowMillis);
         OutgoingLinks links = priority.isNearSeed() && mayHintLinks() ? extractor.findCertainLinks(document) : null;
         if (links != null) {

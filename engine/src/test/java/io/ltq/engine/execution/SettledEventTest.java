@@ -83,6 +83,18 @@ class SettledEventTest {
         assertThat(settledAtMillis).isBetween(1_510L, 1_600L);
     }
 
+    /** Only five prefetches of a pod are sent at once. */
+    @ParameterizedTest
+    @CsvSource({"5,600", "6,900"})
+    void countsPrefetchedRequestAsOpenFromItsPrefetch(int prefetchCount, long expectedMillis) {
+        setDelays(Map.of("slow/1", 2_500, "me", 300));
+        List<String> urls = IntStream.range(0, prefetchCount)
+                .mapToObj(index -> ORIGIN + "slow/" + (prefetchCount - index))
+                .toList();
+        runQuery(Simulation.createRequest(VALUES).setPrefetch(urls));
+        assertThat(settledAtMillis).isBetween(expectedMillis, expectedMillis + 5);
+    }
+
     @Test
     void waitsForRequiredDocument() {
         runQuery(Simulation.createRequest(VALUES).setRequired(":item"));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the results of one query's prefetches until its rule reaches their URLs. Thread-safe. */
@@ -16,18 +17,36 @@ final class PrefetchBuffer {
 
     private static final int BYTES_PER_URL = 128;
 
-    private final Set<String> prefetchedUrls = new HashSet<>();
+    private static final int PREFETCHES_PER_POD_SECOND = 5;
+
+    private final UnaryOperator<String> podKeys;
+    private final Map<String, Integer> prefetchCountsByPod = new HashMap<>();
+    private final Map<String, Integer> sendMillisByUrl = new HashMap<>();
     private final Set<String> reachedUrls = new HashSet<>();
     private final Map<String, FetchResult> resultsByUrl = new HashMap<>();
     private long resultBytes;
 
+    PrefetchBuffer(UnaryOperator<String> podKeys) {
+        this.podKeys = podKeys;
+    }
+
     /** Returns false if {@code url} has been prefetched or reached already. */
-    synchronized boolean tryStartPrefetch(String url) {
-        return !reachedUrls.contains(url) && prefetchedUrls.add(url);
+    synchronized boolean tryStartPrefetch(String url, int nowMillis) {
+        if (reachedUrls.contains(url) || sendMillisByUrl.containsKey(url)) {
+            return false;
+        }
+        int earlierCount = prefetchCountsByPod.merge(podKeys.apply(url), 1, Integer::sum) - 1;
+        sendMillisByUrl.put(url, nowMillis + 1_000 * (earlierCount / PREFETCHES_PER_POD_SECOND));
+        return true;
+    }
+
+    /** Returns when the prefetch of {@code url} was sent if its pod was otherwise idle, or else {@code nowMillis}. */
+    synchronized int estimateSendMillis(String url, int nowMillis) {
+        return Math.min(nowMillis, sendMillisByUrl.getOrDefault(url, nowMillis));
     }
 
     synchronized int getPrefetchCount() {
-        return prefetchedUrls.size();
+        return sendMillisByUrl.size();
     }
 
     synchronized void addResult(String url, FetchResult result) {
@@ -47,7 +66,7 @@ final class PrefetchBuffer {
     }
 
     synchronized long getRetainedBytes() {
-        return resultBytes + (long) BYTES_PER_URL * (prefetchedUrls.size() + reachedUrls.size());
+        return resultBytes + (long) BYTES_PER_URL * (sendMillisByUrl.size() + reachedUrls.size());
     }
 
     /** Returns false if a request of a higher priority, or with a renewed credential, may get a better result. */

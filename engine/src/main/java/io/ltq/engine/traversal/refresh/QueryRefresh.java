@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class QueryRefresh implements DocumentFetcher {
     private final TermDictionary dictionary;
     private final Int2LongMap reusedEntries;
     private final ChangedDocuments changed;
-    private final PrefetchBuffer prefetches = new PrefetchBuffer();
+    private final PrefetchBuffer prefetches;
     private final Iterator<String> listedUrls;
     private final Iterator<String> previousUrls;
     private final Set<String> requiredUrls = new HashSet<>();
@@ -57,11 +58,13 @@ public final class QueryRefresh implements DocumentFetcher {
             DocumentFetcher fetcher,
             DocumentScope scope,
             TimeSource time,
+            UnaryOperator<String> podKeys,
             TermDictionary dictionary,
             Int2LongMap reusedEntries) {
         this.dictionary = dictionary;
         this.reusedEntries = reusedEntries;
         this.plan = plan;
+        prefetches = new PrefetchBuffer(podKeys);
         this.fetcher = fetcher;
         this.scope = scope;
         this.time = time;
@@ -97,6 +100,11 @@ public final class QueryRefresh implements DocumentFetcher {
         return isChanged(url);
     }
 
+    /** Returns from when the request for {@code urlTerm}, which the rule reaches at {@code nowMillis}, counts as open. */
+    public int estimateSendMillis(int urlTerm, int nowMillis) {
+        return prefetches.estimateSendMillis(dictionary.decodeTerm(urlTerm).value(), nowMillis);
+    }
+
     /** Records the manifest entry of {@code document}. */
     public void settleDocument(Document document) {
         String url = dictionary.decodeTerm(document.getUrlTerm()).value();
@@ -114,14 +122,16 @@ public final class QueryRefresh implements DocumentFetcher {
     }
 
     /** Sends a batch of prefetches, and returns whether more remain. */
-    public boolean sendPrefetches() {
+    public boolean sendPrefetches(int nowMillis) {
         if (!hasPrefetchCandidate()) {
             return false;
         }
         RefreshSession openSession = requireNonNull(session);
         for (int count = 0; count < PREFETCH_CANDIDATES_PER_BATCH && hasPrefetchCandidate(); count++) {
             String url = DocumentScope.findDocumentUrl((listedUrls.hasNext() ? listedUrls : previousUrls).next());
-            if (url != null && shouldPrefetch(url, openSession.getPredicates()) && prefetches.tryStartPrefetch(url)) {
+            if (url != null
+                    && shouldPrefetch(url, openSession.getPredicates())
+                    && prefetches.tryStartPrefetch(url, nowMillis)) {
                 openSession.prefetchDocument(url);
             }
         }
