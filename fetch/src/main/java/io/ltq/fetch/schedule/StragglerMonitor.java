@@ -5,6 +5,7 @@ import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
@@ -205,7 +206,10 @@ final class StragglerMonitor {
         PodRequest request = exchange.request;
         long expiredNanos = request.getMinTimeoutNanos();
         counters.addCount(FetchCounter.TIMEOUTS, 1);
-        if (!exchange.answered && exchange.startNanos >= request.pod.lastResponseNanos) {
+        // A document that no rule has reached must not cause others to be skipped.
+        if (!exchange.answered
+                && request.priority != FetchPriority.PREFETCH
+                && exchange.startNanos >= request.pod.lastResponseNanos) {
             recordFailure(request.pod, request.sentAtNanos, expiredNanos, request.sentAtNanos + expiredNanos);
             if (StorageDiscovery.isUndiscovered(request)) {
                 requireNonNull(request.pod.silence).recordDirectory(request.url);

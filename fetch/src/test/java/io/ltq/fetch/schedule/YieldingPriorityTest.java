@@ -33,6 +33,19 @@ class YieldingPriorityTest {
     }
 
     @Test
+    void skipsNoReachedLinkBecausePrefetchesTimeOut() {
+        pods.responder =
+                arrival -> SimulatedPods.Reply.of(200, arrival.path().contains("prefetch") ? SimulatedPods.NEVER : 100);
+        requestDocuments(FetchPriority.PREFETCH, "prefetch", 60);
+        pods.runFor(3500);
+        List<Demand> reached = requestDocuments(FetchPriority.NORMAL, "reached", 1);
+
+        pods.runFor(1000);
+
+        assertThat(reached).allMatch(Demand::isRead);
+    }
+
+    @Test
     void shedsNoBatchRequestAtSaturatedPod() {
         List<Demand> batch = requestDocuments(FetchPriority.BATCH, "batch", 100);
         for (int user = 0; user < 300; user++) {
