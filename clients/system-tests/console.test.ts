@@ -59,6 +59,7 @@ test("renders the demo's homepage in the server's order, and stores no token", a
   await page.getByText(/Node: node-\d/).waitFor();
   assert.match(await page.locator("#plan").innerText(), /follows \?author where\n.*\n +\?list sn:follows \?author/);
   assert.doesNotMatch(await page.locator("#plan").innerText(), /state \d|social\.example/);
+  await page.getByRole("heading", { name: /Critical path of .*the end/ }).waitFor();
   await assertAccessible(page, "plan");
 
   const storage = JSON.stringify([
@@ -424,7 +425,7 @@ test("explains a failed document in a complete answer as speculative", async (co
   assert.match(await page.locator("#explanation").innerText(), /^Only speculative documents failed/);
 });
 
-test("shows when a query has settled, and which documents a rerun has reused", async (context) => {
+test("shows when a query has settled, its critical path, and which documents a rerun has reused", async (context) => {
   pod.putDocument("/reuse", "<> :item <reuse-a#it>, <reuse-b#it> .");
   pod.putDocument("/reuse-a", '<#it> :name "a" .');
   const releaseDocument = pod.putBlockedDocument("/reuse-b", '<#it> :name "b" .');
@@ -435,6 +436,12 @@ test("shows when a query has settled, and which documents a rerun has reused", a
   assert.match(await page.locator("#statistics").innerText(), /Settled\s+\d/);
   releaseDocument();
   await waitForLabel(page, "Complete");
+  await page.getByRole("tab", { name: "Plan" }).click();
+  const steps = page.locator("#critical-path tbody").last();
+  await steps.waitFor();
+  assert.deepEqual(await steps.locator("bdi").allTextContents(), [`${pod.url}/reuse`, `${pod.url}/reuse-b`]);
+  assert.ok((await steps.locator(".at-pod").last().boundingBox())?.width, "expected a bar for the blocked document");
+  await page.getByRole("tab", { name: "Results" }).click();
 
   pod.putDocument("/reuse-a", '<#it> :name "new a" .');
   pod.putDocument("/reuse-b", '<#it> :name "new b" .');

@@ -48,7 +48,7 @@ export function createDefinitions(values: Record<string, string | number | boole
   );
 }
 
-export function createTable(headings: readonly string[], rows: readonly Content[][]): HTMLElement {
+export function createTable(headings: readonly Content[], rows: readonly Content[][]): HTMLElement {
   const createRow = (tag: "th" | "td", cells: readonly Content[]) =>
     createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   const head = createElement("thead", "", createRow("th", headings));

@@ -162,6 +162,20 @@ export interface EndEvent {
 /** The server's `error` event is not a member: the client throws it as an LtqError. */
 export type QueryEvent = AcceptedEvent | RowEvent | PreviewEvent | ProgressEvent | SettledEvent | EndEvent;
 
+/** One document of a chain of links. Its three times follow each other, and the previous step's. */
+export interface CriticalStep {
+  url: string;
+  engineMs: number;
+  permitMs: number;
+  podMs: number;
+}
+
+/** The chains of links for which a query's last row and its end waited, each from a seed on. */
+export interface CriticalPath {
+  lastRow: CriticalStep[];
+  end: CriticalStep[];
+}
+
 export interface QueryStatus {
   id: string;
   state: "running" | "interrupted" | "ended" | "failed";
@@ -171,6 +185,7 @@ export interface QueryStatus {
   documentsRead: number;
   documentsPending: number;
   explanation?: string;
+  criticalPath?: CriticalPath;
   /** The time lost to the engine, which extends `timeoutMs`. Overlapping causes count once in `totalMs`. */
   delay?: {
     totalMs: number;

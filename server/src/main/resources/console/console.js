@@ -1735,8 +1735,48 @@ function summarizeEntry(entry) {
   return "access" in entry ? entry.access : "";
 }
 
+// console/src/critical-path-view.ts
+var PHASES = [
+  { field: "engineMs", className: "in-engine", label: "In ltq" },
+  { field: "permitMs", className: "in-queue", label: "Waiting for a permit" },
+  { field: "podMs", className: "at-pod", label: "At the pod" }
+];
+function showCriticalPath(path) {
+  const { lastRow = [], end = [] } = path ?? {};
+  const chains = JSON.stringify(lastRow) === JSON.stringify(end) ? { "the last row and the end": end } : { "the last row": lastRow, "the end": end };
+  const totalMs = Math.max(1, sumDurations(lastRow), sumDurations(end));
+  const headings = [
+    "Document",
+    ...PHASES.map(({ className, label }) => createElement("span", `swatch ${className}`, label)),
+    "Timeline"
+  ];
+  const sections = Object.entries(chains).filter(([, steps]) => steps.length > 0).flatMap(([name, steps]) => [
+    createElement("h3", "", `Critical path of ${name}`),
+    createTable(headings, createRows(steps, totalMs))
+  ]);
+  patchChildren(getElement("critical-path", HTMLElement), sections);
+}
+function createRows(steps, totalMs) {
+  const createBar = (className, durationMs) => {
+    const bar = createElement("span", className);
+    bar.style.width = `${100 * durationMs / totalMs}%`;
+    return bar;
+  };
+  let startMs = 0;
+  return steps.map((step) => {
+    const bars = [createBar("", startMs), ...PHASES.map(({ className, field }) => createBar(className, step[field]))];
+    startMs += sumDurations([step]);
+    const durations = PHASES.map(({ field }) => `${step[field].toLocaleString()} ms`);
+    return [createIsolatedText(step.url), ...durations, createElement("div", "timeline", ...bars)];
+  });
+}
+function sumDurations(steps) {
+  return steps.reduce((sum, { engineMs, permitMs, podMs }) => sum + engineMs + permitMs + podMs, 0);
+}
+
 // console/src/plan-view.ts
 function showPlan(status) {
+  showCriticalPath(status?.criticalPath);
   const text = status ? `Query: ${status.id}
 Node: ${status.node ?? "unknown"}
 ${status.explanation ?? ""}` : "";
