@@ -42,13 +42,18 @@ public final class FloorModel implements ModelTraversal.Fetcher {
     }
 
     private static ModelTraversal traverseQuery(World world, Submission submission) {
+        return new FloorModel(world, submission, true).traverseLinks(resolveLinks(world, submission));
+    }
+
+    /** Returns the links under the query's final threshold, if it has one. */
+    static QueryLinks resolveLinks(World world, Submission submission) {
         QueryLinks links = new QueryLinks(world, submission);
         if (links.hasThreshold()) {
             links = links.applyThreshold(new FloorModel(world, submission, false)
                     .traverseLinks(links)
                     .streamMatchingPosts());
         }
-        return new FloorModel(world, submission, true).traverseLinks(links);
+        return links;
     }
 
     public static Floor computeFloor(World world, Submission submission) {

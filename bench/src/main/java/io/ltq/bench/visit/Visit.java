@@ -10,6 +10,7 @@ import io.ltq.bench.record.QueryRecord;
 import io.ltq.bench.record.QueryRecord.Submission;
 import io.ltq.bench.record.QueryRecorder;
 import io.ltq.bench.score.FloorModel;
+import io.ltq.bench.score.SettledFloor;
 import io.ltq.bench.tail.ArrivalSource;
 import io.ltq.bench.visit.VisitStep.Kind;
 import io.ltq.simulator.record.ControlClient;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One user's visit to a {@link QueryShape#FEED}: the user opens it, scrolls to the next page, adds a post and refreshes.
- * Each query starts a think time after the end of the one before, and a query without an end ends the visit. Confined to
+ * Each query starts a think time after the end of the one before. The visit ends early if a query has no end, or
+ * if the user's own pod begins to fail. Confined to
  * one thread.
  */
 public final class Visit {
@@ -46,7 +48,8 @@ public final class Visit {
             Consumer<VisitStep> stepConsumer) {}
 
     /** A query that ended. {@code urls} are those of its manifest, and empty outside the verification sample. */
-    private record Page(String id, @Nullable RdfTerm lastDate, List<String> urls) {}
+    private record Page(
+            String id, Submission submission, @Nullable RdfTerm lastDate, List<String> urls) {}
 
     private final Context context;
     private final World world;
@@ -106,7 +109,7 @@ public final class Visit {
         return loadPage(Kind.OWN_POST, request, firstPage, System.currentTimeMillis(), world.getPostUrl(post));
     }
 
-    /** Returns null if the query did not end. */
+    /** Returns null if the query did not end, or was not sent because the user's own pod is failing. */
     private @Nullable Page loadPage(
             Kind kind,
             QueryRequest request,
@@ -114,6 +117,9 @@ public final class Visit {
             long startEpochMillis,
             @Nullable String awaitedPostUrl)
             throws InterruptedException {
+        if (!Workload.canSendQuery(world, opening.viewer(), startEpochMillis)) {
+            return null;
+        }
         TimeUnit.MILLISECONDS.sleep(startEpochMillis - System.currentTimeMillis());
         FeedView view = new FeedView(startEpochMillis, awaitedPostUrl);
         QueryRecord record = QueryRecorder.recordQuery(
@@ -129,6 +135,11 @@ public final class Visit {
                         kind,
                         startEpochMillis,
                         view.getShownMillis(),
+                        awaitedPostUrl == null
+                                ? SettledFloor.computeMillis(
+                                        world, record.submission(), previous == null ? null : previous.submission())
+                                : world.getDelayMillis(world.getTimeline(opening.viewer()))
+                                        + world.getDelayMillis(world.resolveUrl(awaitedPostUrl)),
                         (int) record.toTimeRange().toMillis(),
                         view.countRowsMissingAtSettled(),
                         Objects.requireNonNullElse(end.reusedCount(), 0),
@@ -142,6 +153,7 @@ public final class Visit {
                                                 view.getRowPostUrls())));
         return new Page(
                 record.findEvent(QueryEvent.Accepted.class).orElseThrow().id(),
+                record.submission(),
                 view.findLastDate(),
                 manifest == null
                         ? List.of()

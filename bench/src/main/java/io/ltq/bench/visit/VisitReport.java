@@ -55,6 +55,7 @@ public record VisitReport(List<VisitStep> steps) {
                 "Query of a visit",
                 "Ended",
                 "Shown, s: median / p99",
+                "Its floor",
                 "Never shown",
                 "18 of 20 rows when settled",
                 "End, s: median / p99",
@@ -62,13 +63,16 @@ public record VisitReport(List<VisitStep> steps) {
                 "Reused, median");
         for (Kind kind : Kind.values()) {
             Distribution shown = summarizeShownSeconds(kind);
+            Distribution floor = summarizeSteps(kind, step -> step.floorMillis() / 1_000.0);
             Distribution end = summarizeSteps(kind, step -> step.endMillis() / 1_000.0);
             table.addRow(
                     kind.getWireName(),
-                    "%,d | %.2f / %.2f | %d | %.1f%% | %.2f / %.2f | %.0f | %.0f",
+                    "%,d | %.2f / %.2f | %.2f / %.2f | %d | %.1f%% | %.2f / %.2f | %.0f | %.0f",
                     end.count(),
                     shown.p50(),
                     shown.p99(),
+                    floor.p50(),
+                    floor.p99(),
                     selectSteps(kind).stream()
                             .filter(step -> step.shownMillis() == null)
                             .count(),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shownMillis the time of {@code settled}, or for {@link Kind#OWN_POST} that of the first event with the new post;
  *     null if that never came
+ * @param floorMillis that time on an infinitely fast engine without a cache
  * @param missingRowCount the final rows that no row or current preview had at {@code settled}
  * @param requests null outside the verification sample
  */
@@ -20,6 +21,7 @@ public record VisitStep(
         Kind kind,
         long startEpochMillis,
         @Nullable Integer shownMillis,
+        int floorMillis,
         int endMillis,
         int missingRowCount,
         int reusedCount,

@@ -43,8 +43,8 @@ class FeedViewTest {
     void reportCountsPostThatNeverAppearedAsLate() {
         VisitStep.PodRequests requests = new VisitStep.PodRequests(2, 1, 200);
         VisitReport report = new VisitReport(List.of(
-                new VisitStep(VisitStep.Kind.OWN_POST, 0, 500, 600, 0, 198, requests),
-                new VisitStep(VisitStep.Kind.OWN_POST, 0, null, 600, 0, 198, requests)));
+                new VisitStep(VisitStep.Kind.OWN_POST, 0, 500, 400, 600, 0, 198, requests),
+                new VisitStep(VisitStep.Kind.OWN_POST, 0, null, 400, 600, 0, 198, requests)));
 
         assertThat(report.listBounds().stream().filter(Bound::isMet).map(Bound::name))
                 .containsExactly("own_post, p50 s", "its requests");
