@@ -20,13 +20,20 @@ public record WorldSettings(
     /** The largest homepage needs this many pods. */
     public static final int MIN_POD_COUNT = 5_000;
 
+    /** Paths and client ids have pod numbers of at most eight digits. No memory is used per pod. */
+    public static final int MAX_POD_COUNT = 100_000_000;
+
     /** {@link Variant#ORIGIN_PER_POD} has this many loopback addresses to assign. */
-    public static final int MAX_POD_COUNT = 16_000_000;
+    private static final int MAX_ORIGIN_PER_POD_COUNT = 16_000_000;
 
     public WorldSettings {
         if (podCount < MIN_POD_COUNT || podCount > MAX_POD_COUNT) {
             throw new IllegalArgumentException(
                     "podCount must be in [" + MIN_POD_COUNT + ", " + MAX_POD_COUNT + "], got " + podCount);
+        }
+        if (variants.contains(Variant.ORIGIN_PER_POD) && podCount > MAX_ORIGIN_PER_POD_COUNT) {
+            throw new IllegalArgumentException(
+                    "podCount must be at most " + MAX_ORIGIN_PER_POD_COUNT + " with origin-per-pod, got " + podCount);
         }
         if (followLimit < 0) {
             throw new IllegalArgumentException("followLimit must not be negative, got " + followLimit);
