@@ -143,6 +143,15 @@ class NodeTest {
         await().untilAsserted(() -> assertThat(operator.get(path).getJson()).isEqualTo(restored));
     }
 
+    @Test
+    void declaresNoMemberDead() {
+        String path = "/v1/cluster/dead-nodes/";
+        operator.withToken("other").send("PUT", path + "gone", "").assertProblem(ErrorCode.FORBIDDEN, "operator");
+        operator.send("PUT", path + "only", "").assertProblem(ErrorCode.INVALID_REQUEST, "is a member");
+
+        assertThat(operator.send("PUT", path + "gone", "").body()).isEqualTo("{\"released\":false}");
+    }
+
     /** While the operator token changes, the asking node has another one. */
     @Test
     void reportsItsLoadToOtherNodesWithoutAToken() {

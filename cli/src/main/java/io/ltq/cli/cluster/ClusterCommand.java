@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cluster",
         description = "Start a cluster on this machine, or operate a running one.",
-        subcommands = {StartCommand.class, StatusCommand.class, PolicyCommand.class})
+        subcommands = {StartCommand.class, StatusCommand.class, PolicyCommand.class, DeclareDeadCommand.class})
 public final class ClusterCommand {
     @Command(
             name = "certificates",

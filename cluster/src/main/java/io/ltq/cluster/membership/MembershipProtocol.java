@@ -61,6 +61,7 @@ final class MembershipProtocol {
     private final SelfDiagnosis diagnosis;
     private final ShardPlanner shardPlanner = new ShardPlanner();
     private final PolicyUpdates policyUpdates = new PolicyUpdates();
+    private final DeadNodeDeclarations deadNodes = new DeadNodeDeclarations();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -131,6 +132,10 @@ final class MembershipProtocol {
 
     CompletableFuture<Boolean> updatePolicy(int expectedVersion, FetchPolicy policy) {
         return policyUpdates.addRequest(expectedVersion, policy, time.getNanos());
+    }
+
+    CompletableFuture<Boolean> declareDead(String nodeId) {
+        return deadNodes.addDeclaration(getView(), nodeId, time.getNanos());
     }
 
     void reportUnreachable(Member member) {
@@ -295,7 +300,9 @@ final class MembershipProtocol {
             return proposal;
         }
         return new Proposal(
-                getSelfId() == NO_ID ? planJoin(isSupervisor) : policyUpdates.applyRequest(proposal.view()));
+                getSelfId() == NO_ID
+                        ? planJoin(isSupervisor)
+                        : deadNodes.applyDeclarations(policyUpdates.applyRequest(proposal.view())));
     }
 
     /** Asks the supervisor for the join. Without a healthy member this node is one, and returns the view with itself. */
@@ -373,6 +380,7 @@ final class MembershipProtocol {
             left.complete(null);
         }
         policyUpdates.completeRequests(getView().policy(), time.getNanos());
+        deadNodes.completeDeclarations(getView(), time.getNanos());
     }
 
     private void advancePhase(Phase next) {

@@ -129,6 +129,15 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
         return callProtocol(() -> protocol.updatePolicy(expectedVersion, validated));
     }
 
+    /**
+     * Frees the permit that the pods of the removed node {@code nodeId} hold back. The caller knows that its process has ended.
+     *
+     * @return whether one was held back; fails with {@code invalid_request} for a member, and {@code unavailable} without a quorum
+     */
+    public CompletableFuture<Boolean> declareDead(String nodeId) {
+        return callProtocol(() -> protocol.declareDead(nodeId));
+    }
+
     /** Reports the members' loads. The supervisor balances the shards by them; expected once per second. */
     public void reportLoads(Map<Member, MemberLoad> loads) {
         thread.execute(() -> protocol.reportLoads(loads));

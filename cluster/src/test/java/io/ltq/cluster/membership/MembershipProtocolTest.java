@@ -74,6 +74,23 @@ class MembershipProtocolTest {
     }
 
     @Test
+    void permitIsHeldBackUntilKilledOwnerIsDeclaredDead() {
+        MembershipProtocol protocol = cluster.getNode(3).getProtocol();
+        assertThat(protocol.declareDead("node-2")).isCompletedExceptionally();
+        cluster.getNode(2).kill();
+        simulation.runFor(ofSeconds(10));
+
+        CompletableFuture<Boolean> unknown = protocol.declareDead("node-9");
+        simulation.runFor(ofSeconds(10));
+        assertThat(unknown).isCompletedWithValue(false);
+        assertThat(cluster.getMinPermitCount()).isEqualTo(9);
+
+        CompletableFuture<Boolean> declared = protocol.declareDead("node-2");
+        assertThat(simulation.runUntil(() -> cluster.getMinPermitCount() == 10)).isBetween(ofSeconds(4), ofSeconds(5));
+        assertThat(declared).isCompletedWithValue(true);
+    }
+
+    @Test
     void holdbackIsBoundedInCountAndDuration() {
         SimulatedCluster shrinking = new SimulatedCluster(1, 20, MembershipConfig.DEFAULT);
         for (int index = 1; index < 20; index++) {

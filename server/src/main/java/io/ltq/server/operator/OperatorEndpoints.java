@@ -87,6 +87,7 @@ public final class OperatorEndpoints {
         router.get("/v1/cluster/policy")
                 .handler(restrictToOperators(call -> call.sendJson(membership.getVersionedPolicy())));
         router.put("/v1/cluster/policy").handler(restrictToOperators(this::updatePolicy));
+        router.put("/v1/cluster/dead-nodes/:id").handler(restrictToOperators(this::declareDead));
     }
 
     private Handler<RoutingContext> restrictToOperators(ApiCall.Endpoint endpoint) {
@@ -189,6 +190,16 @@ public final class OperatorEndpoints {
 
     private static boolean isAwaitedKeySource(Member member, Map<Member, NodeLoad> loads) {
         return loads.values().stream().anyMatch(load -> load.awaitedKeySources().contains(member.nodeId()));
+    }
+
+    private Future<?> declareDead(ApiCall call) {
+        String nodeId = call.getPathParameter("id");
+        return call.adaptFuture(membership.declareDead(nodeId)).compose(released -> {
+            if (released) {
+                LOG.info("Node declared dead: node_id={}", nodeId);
+            }
+            return call.sendJson(Map.of("released", released));
+        });
     }
 
     private Future<?> updatePolicy(ApiCall call) {

@@ -5,6 +5,7 @@ import io.ltq.cluster.membership.view.RetiredLayout.Sender;
 import io.ltq.fetch.FetchPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -167,6 +168,28 @@ public record ClusterView(
     public ClusterView withAcknowledgements(Map<Integer, Heartbeat> heartbeats) {
         return withSenders((retired, registration, sender) ->
                 sender.withAcknowledgement(retired, heartbeats.getOrDefault(registration.id(), Heartbeat.INITIAL)));
+    }
+
+    /** Returns the registrations of {@code nodeId} that are not known to have stopped sending under some retired layout. */
+    public Set<Integer> collectUnstoppedSenderIds(String nodeId) {
+        Set<Integer> ids = new HashSet<>();
+        for (RetiredLayout retired : retiredLayouts) {
+            for (Registration registration : retired.layout().registrations()) {
+                Sender sender = retired.senders().get(registration.id());
+                if (sender != null
+                        && !sender.stopped()
+                        && registration.member().nodeId().equals(nodeId)) {
+                    ids.add(registration.id());
+                }
+            }
+        }
+        return ids;
+    }
+
+    /** Records that the processes of the removed registrations {@code ids} have ended. */
+    public ClusterView withStoppedSenders(Set<Integer> ids) {
+        return withSenders((retired, registration, sender) ->
+                ids.contains(registration.id()) ? sender.withStopped(false) : sender);
     }
 
     /** Takes the handovers to their second stage, or from there to their end. Returns this view if there is none. */
