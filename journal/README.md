@@ -68,6 +68,7 @@ are less strict than they once were.
 - [Handing permits from one node to another](permit-handover.md)
 - [The queues that a change of owner leaves](failover-backlog.md)
 - [The time that a takeover adds](takeover-time.md)
+- [One supervisor changes the view](supervisor.md)
 - [Keeping an overloaded cluster together](removal-damping.md)
 - [A node with a slow network](slow-nodes.md)
 - [Listing nodes that are down](down-nodes.md)

@@ -63,5 +63,5 @@ A crashed node that never returns is never known to have stopped. Holding back a
 pods one crash at a time, so the holdback ends after 15 minutes and takes at most 4 permits. Both are stated as
 assumptions in docs/guarantees.md.
 
-A retired layout is a full member list. When hundreds of nodes start at once the view would approach ZooKeeper's 1 MB
-limit, and layouts would have to be stored as differences.
+A retired layout was a full member list, which outgrew ZooKeeper's limit at about 300 members. Layouts are [now](supervisor.md)
+stored as differences.
