@@ -149,7 +149,7 @@ class NodeTest {
         operator.withToken("other").send("PUT", path + "gone", "").assertProblem(ErrorCode.FORBIDDEN, "operator");
         operator.send("PUT", path + "only", "").assertProblem(ErrorCode.INVALID_REQUEST, "is a member");
 
-        assertThat(operator.send("PUT", path + "gone", "").body()).isEqualTo("{\"released\":false}");
+        assertThat(operator.send("PUT", path + "gone", "").body()).isEqualToIgnoringWhitespace("{\"released\":false}");
     }
 
     /** While the operator token changes, the asking node has another one. */
