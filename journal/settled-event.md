@@ -30,5 +30,12 @@ One `int` per document, dropped at the hint. An idle slice checks a single witne
 and searches the array only when that one is answered or old. The replay runs only when no witness is left. It computes a
 pod key only for documents whose URL starts like that of a pending one.
 
+That was expected to be free, and was not. In `InterleavedHomepagesBenchmark` (30 homepages of 8,400 documents under `query`, on three
+cores that other work shared), the one replay per query took 0.65 ms of about 25 ms, by cache misses on the URLs of
+thousands of documents. It now leaves out background requests, and takes 0.13 ms; all checks together take 0.27 ms.
+
+Against a build without the detector and without the two `int`s per document of the critical path, run side by side, the
+executor's CPU time was 0.97, 1.05 and 1.05 times as high, and its peak memory 110 MB instead of 107 MB.
+
 Speculative requests under `demand` count as pending. The scheduler knows them only at its reviews, and a stale answer would
 send the hint before the leaders' requests.

@@ -52,6 +52,10 @@ final class RequestPrioritizer {
         openBackgroundCount -= backgroundDocumentIndexes.get(document.getIndex()) ? 1 : 0;
     }
 
+    boolean isBackgroundRequest(int documentIndex) {
+        return backgroundDocumentIndexes.get(documentIndex);
+    }
+
     int getOpenBackgroundCount() {
         return openBackgroundCount;
     }

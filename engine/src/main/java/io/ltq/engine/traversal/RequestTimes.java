@@ -2,10 +2,10 @@ package io.ltq.engine.traversal;
 
 import io.ltq.api.CriticalPath;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.storage.IntRecords;
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,12 +21,15 @@ public final class RequestTimes {
     private static final int MAX_STEP_COUNT = 32;
     private static final int MAX_URL_LENGTH = 2_048;
 
+    private static final int OPENED_AT = 0;
+    private static final int CLOSED_AT = 1;
+
     private final DocumentTable documents;
     private final TermDictionary dictionary;
     private final long startEpochMillis;
 
-    /** Two elements per document index, which are 0 until its request is opened and closed. */
-    private int[] times = IntArrays.EMPTY_ARRAY;
+    /** By document index. A field is 0 until its event. */
+    private final IntRecords times = new IntRecords(2);
 
     private int lastClosedIndex = -1;
 
@@ -37,12 +40,12 @@ public final class RequestTimes {
     }
 
     void openRequest(int index, int nowMillis) {
-        times = IntArrays.grow(times, 2 * index + 2);
-        times[2 * index] = nowMillis;
+        times.extendTo(index + 1);
+        times.setField(index, OPENED_AT, nowMillis);
     }
 
     void closeRequest(int index, int nowMillis) {
-        times[2 * index + 1] = nowMillis;
+        times.setField(index, CLOSED_AT, nowMillis);
         lastClosedIndex = index;
     }
 
@@ -54,12 +57,12 @@ public final class RequestTimes {
     /** Returns the chain to the one of {@code indexes} that was closed last. */
     public List<CriticalPath.Step> findLastChain(IntList indexes) {
         return findChain(indexes.intStream()
-                .reduce((first, second) -> getTime(2 * first + 1) >= getTime(2 * second + 1) ? first : second)
+                .reduce((first, second) -> getTime(first, CLOSED_AT) >= getTime(second, CLOSED_AT) ? first : second)
                 .orElse(-1));
     }
 
     long getRetainedBytes() {
-        return (long) Integer.BYTES * times.length;
+        return times.getRetainedBytes();
     }
 
     private List<CriticalPath.Step> findChain(int lastIndex) {
@@ -73,9 +76,9 @@ public final class RequestTimes {
 
     private CriticalPath.Step createStep(Document document) {
         Document supplier = document.getSupplier();
-        int linkedAtMillis = Math.max(1, supplier == null ? 0 : getTime(2 * supplier.getIndex() + 1));
-        int openedAtMillis = getTime(2 * document.getIndex());
-        int openMillis = Math.max(0, getTime(2 * document.getIndex() + 1) - openedAtMillis);
+        int linkedAtMillis = Math.max(1, supplier == null ? 0 : getTime(supplier.getIndex(), CLOSED_AT));
+        int openedAtMillis = getTime(document.getIndex(), OPENED_AT);
+        int openMillis = Math.max(0, getTime(document.getIndex(), CLOSED_AT) - openedAtMillis);
         long waitMillis = document.getOutcome() instanceof DocumentOutcome.Read read
                 ? 1 + read.fetchedAtMillis() - startEpochMillis - openedAtMillis
                 : 0;
@@ -88,7 +91,7 @@ public final class RequestTimes {
                 openMillis - permitMillis);
     }
 
-    private int getTime(int position) {
-        return position < times.length ? times[position] : 0;
+    private int getTime(int index, int field) {
+        return index < times.getSize() ? times.getField(index, field) : 0;
     }
 }

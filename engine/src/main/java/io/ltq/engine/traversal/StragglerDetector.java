@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -29,6 +30,7 @@ public final class StragglerDetector {
     private final DocumentTable documents;
     private final TermDictionary dictionary;
     private final UnaryOperator<String> podKeys;
+    private final IntPredicate isBackground;
     private final long startEpochMillis;
     private final int settleMillis;
 
@@ -42,7 +44,9 @@ public final class StragglerDetector {
 
     private boolean isDisabled;
 
-    StragglerDetector(TraversalPlan plan, DocumentTable documents, TermDictionary dictionary) {
+    StragglerDetector(
+            TraversalPlan plan, DocumentTable documents, TermDictionary dictionary, IntPredicate isBackground) {
+        this.isBackground = isBackground;
         this.documents = documents;
         this.dictionary = dictionary;
         podKeys = plan.podKeys();
@@ -83,14 +87,15 @@ public final class StragglerDetector {
 
     /**
      * Postpones the send time of each open request to that at which its pod can have had a permit: one window after the
-     * tenth request before it. If that one is open too, it alone decides. This reads the whole table.
+     * tenth request before it. If that one is open too, it alone decides. Background requests are left out: they are
+     * most of a large query, yield to the others at the pod, and are not expected to add rows.
      */
     public void estimatePermitWaits(int nowMillis) {
         Map<String, IntArrayList> indexesByPod = new HashMap<>();
         IntArrayList openIndexes = new IntArrayList();
         int prefixLength = Integer.MAX_VALUE;
         for (int index = 0; index < sentAtMillis.length; index++) {
-            if (sentAtMillis[index] > 0) {
+            if (sentAtMillis[index] > 0 && !isBackground.test(index)) {
                 String podKey = findPodKey(index);
                 indexesByPod.putIfAbsent(podKey, new IntArrayList());
                 openIndexes.add(index);
@@ -103,7 +108,8 @@ public final class StragglerDetector {
         }
         long oldestRelevantMillis = Math.max(0, (long) nowMillis - settleMillis - POD_WINDOW_MILLIS);
         for (int index = 0; index < sentAtMillis.length && !openIndexes.isEmpty(); index++) {
-            boolean isRelevant = sentAtMillis[index] > 0 || -sentAtMillis[index] > oldestRelevantMillis;
+            boolean isRelevant = (sentAtMillis[index] > 0 || -sentAtMillis[index] > oldestRelevantMillis)
+                    && !isBackground.test(index);
             IntArrayList podIndexes = isRelevant && prefixHashes.contains(hashPrefix(index, prefixLength))
                     ? indexesByPod.get(findPodKey(index))
                     : null;

@@ -105,7 +105,7 @@ public final class Traversal {
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         feed = new EvaluatorFeed(dictionary, documents, evaluator);
         prioritizer = new RequestPrioritizer(evaluator);
-        stragglers = new StragglerDetector(plan, documents, dictionary);
+        stragglers = new StragglerDetector(plan, documents, dictionary, prioritizer::isBackgroundRequest);
         times = new RequestTimes(documents, dictionary, plan.startEpochMillis());
         refresh = plan.refresh();
         plan.rule().seeds().forEach(documents::addSeed);
