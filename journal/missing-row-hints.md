@@ -22,5 +22,4 @@ The hints are part of the `end` event, because only the engine knows both the ch
 They can be superfluous: the redirect that one names need not be a value of the `GRAPH` variable.
 
 ## Left as defined
-`DESCRIBE ?friend` fetches no friend, since no chain goes on from it. `rdf:rest*/rdf:first` reaches `rdf:nil`, whose plain HTTP document is blocked, so the answer has all its
-rows but is partial.
+`DESCRIBE ?friend` fetches no friend, since no chain goes on from it.

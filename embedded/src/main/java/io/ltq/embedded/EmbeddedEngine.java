@@ -83,7 +83,13 @@ public final class EmbeddedEngine implements AutoCloseable {
             stopEventLoops();
             throw e;
         }
-        engine = new QueryEngine(engineConfig, fetcher, TimeSource.SYSTEM, eventLoops::next, parsers)
+        engine = new QueryEngine(
+                        engineConfig,
+                        fetchConfig.jsonLdContexts(),
+                        fetcher,
+                        TimeSource.SYSTEM,
+                        eventLoops::next,
+                        parsers)
                 .withPodKeys(fetcher::findPodKey);
     }
 

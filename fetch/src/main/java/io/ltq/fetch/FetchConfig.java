@@ -3,6 +3,7 @@ package io.ltq.fetch;
 import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.fetch.pod.OriginSet;
 import java.lang.management.ManagementFactory;
 import java.security.cert.X509Certificate;
@@ -34,7 +35,8 @@ public record FetchConfig(
         Duration hedgeDelay,
         List<X509Certificate> extraCaCertificates,
         OriginSet directOrigins,
-        DemandThresholds thresholds) {
+        DemandThresholds thresholds,
+        PreloadedContexts jsonLdContexts) {
     static final int MIB = 1024 * 1024;
 
     private static final int MAX_DOCUMENT_MIB = 1024;
@@ -102,7 +104,8 @@ public record FetchConfig(
                 hedgeDelay,
                 extraCaCertificates,
                 new OriginSet(directOrigins, "--direct-origin"),
-                DemandThresholds.DEFAULT);
+                DemandThresholds.DEFAULT,
+                PreloadedContexts.DEFAULT);
     }
 
     public FetchConfig withThresholds(DemandThresholds newThresholds) {
@@ -114,7 +117,21 @@ public record FetchConfig(
                 hedgeDelay,
                 extraCaCertificates,
                 directOrigins,
-                newThresholds);
+                newThresholds,
+                jsonLdContexts);
+    }
+
+    public FetchConfig withJsonLdContexts(PreloadedContexts newContexts) {
+        return new FetchConfig(
+                cacheBytes,
+                maxDocumentBytes,
+                maxConnections,
+                maxFlushInterval,
+                hedgeDelay,
+                extraCaCertificates,
+                directOrigins,
+                thresholds,
+                newContexts);
     }
 
     /** Leaves an eighth of the descriptors to clients, peers and files, and stays within Linux's ephemeral ports. */

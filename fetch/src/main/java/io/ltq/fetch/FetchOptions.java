@@ -3,6 +3,10 @@ package io.ltq.fetch;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.ltq.api.Json;
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
+import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.fetch.pod.PodLocator;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,7 +17,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -79,6 +85,13 @@ public final class FetchOptions {
     private @Nullable Path caFile;
 
     @Option(
+            names = "--json-ld-context",
+            split = ",",
+            paramLabel = "URL=FILE",
+            description = "A JSON-LD context to read from FILE instead of fetching URL. Activity Streams is built in.")
+    private Map<String, Path> contextFiles = new LinkedHashMap<>();
+
+    @Option(
             names = "--cache-size-mib",
             paramLabel = "MIB",
             description = "Size of the response cache, and the maximum for each of a node's other document caches."
@@ -132,20 +145,41 @@ public final class FetchOptions {
         FetchConfig defaults = FetchConfig.DEFAULT;
         try {
             return new FetchConfig(
-                    cacheSizeMib == null ? defaults.cacheBytes() : (long) cacheSizeMib * FetchConfig.MIB,
-                    maxDocumentSizeMib == null
-                            ? defaults.maxDocumentBytes()
-                            : Math.multiplyExact(maxDocumentSizeMib, FetchConfig.MIB),
-                    requireNonNullElse(maxConnections, defaults.maxConnections()),
-                    flushIntervalMs == null ? defaults.maxFlushInterval() : Duration.ofMillis(flushIntervalMs),
-                    hedgeDelayMs == null ? defaults.hedgeDelay() : Duration.ofMillis(hedgeDelayMs),
-                    caFile == null ? List.of() : readCertificates(caFile),
-                    directOrigins);
+                            cacheSizeMib == null ? defaults.cacheBytes() : (long) cacheSizeMib * FetchConfig.MIB,
+                            maxDocumentSizeMib == null
+                                    ? defaults.maxDocumentBytes()
+                                    : Math.multiplyExact(maxDocumentSizeMib, FetchConfig.MIB),
+                            requireNonNullElse(maxConnections, defaults.maxConnections()),
+                            flushIntervalMs == null ? defaults.maxFlushInterval() : Duration.ofMillis(flushIntervalMs),
+                            hedgeDelayMs == null ? defaults.hedgeDelay() : Duration.ofMillis(hedgeDelayMs),
+                            caFile == null ? List.of() : readCertificates(caFile),
+                            directOrigins)
+                    .withJsonLdContexts(readContexts());
         } catch (ArithmeticException e) {
             throw createError("Invalid --max-document-size-mib " + maxDocumentSizeMib + ": out of range");
         } catch (IllegalArgumentException e) {
             throw createError(String.valueOf(e.getMessage()));
         }
+    }
+
+    private PreloadedContexts readContexts() {
+        Map<String, byte[]> bodiesByUrl = new LinkedHashMap<>();
+        contextFiles.forEach((url, file) -> {
+            String prefix = "Invalid --json-ld-context '" + url + "=" + file + "': ";
+            if (DocumentScope.findDocumentUrl(url) == null) {
+                throw createError(prefix + "the URL must be an http(s) URL");
+            }
+            try {
+                JsonNode document = Json.MAPPER.readTree(Files.readAllBytes(file));
+                if (!document.has("@context")) {
+                    throw createError(prefix + "the file must hold a JSON object with @context");
+                }
+                bodiesByUrl.put(url, Json.encodeValue(document));
+            } catch (IOException e) {
+                throw createError(prefix + e);
+            }
+        });
+        return bodiesByUrl.isEmpty() ? PreloadedContexts.DEFAULT : new PreloadedContexts(bodiesByUrl);
     }
 
     private List<X509Certificate> readCertificates(Path file) {

@@ -82,6 +82,7 @@ public final class EngineLayer {
         engineConfig = config.engine();
         engine = new QueryEngine(
                         engineConfig,
+                        config.fetch().jsonLdContexts(),
                         new ClientCredentialsFetcher(fetcher, threads.queryLoops(), time),
                         time,
                         () -> admission.join().controller().selectEventLoop(),

@@ -5,6 +5,7 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryHeader;
 import io.ltq.engine.record.RecordReader;
@@ -43,6 +44,17 @@ public final class QueryEngine {
             TimeSource timeSource,
             Supplier<? extends ScheduledExecutorService> queryThreads,
             Executor backgroundPool) {
+        this(config, PreloadedContexts.DEFAULT, fetcher, timeSource, queryThreads, backgroundPool);
+    }
+
+    /** Creates an engine that requests none of {@code jsonLdContexts}. */
+    public QueryEngine(
+            EngineConfig config,
+            PreloadedContexts jsonLdContexts,
+            DocumentFetcher fetcher,
+            TimeSource timeSource,
+            Supplier<? extends ScheduledExecutorService> queryThreads,
+            Executor backgroundPool) {
         this.backgroundPool = backgroundPool;
         LoaderResources loaderResources = new LoaderResources(
                 fetcher,
@@ -54,6 +66,7 @@ public final class QueryEngine {
                         config.documentIndexCacheBytes(),
                         timeSource),
                 new ExpansionPermits(config.maxTotalMemoryBytes()),
+                jsonLdContexts,
                 timeSource);
         RetentionBudget retentionBudget = new RetentionBudget(config.getMaxRetainedDocumentBytes());
         EngineStatistics statistics = new EngineStatistics(loaderResources, retentionBudget);

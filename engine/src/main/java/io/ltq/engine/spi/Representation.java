@@ -10,11 +10,14 @@ public enum Representation {
     /**
      * RDF if the server has or can derive it. Without the wildcard, Solid servers answer 406 or 501 for an image. Node
      * Solid Server converts N3 and RDFa to Turtle only if the stored type is not acceptable, hence the weights of 0.
+     * ActivityPub servers answer with HTML unless one of their two types is named.
      */
     RDF(
             "",
             "text/turtle,application/n-triples;q=0.9,application/n-quads;q=0.8,application/trig;q=0.8,"
-                    + "application/ld+json;q=0.7,application/rdf+xml;q=0.6,*/*;q=0.1,"
+                    + "application/ld+json;q=0.7,application/activity+json;q=0.7,"
+                    + "application/ld+json;profile=\"https://www.w3.org/ns/activitystreams\";q=0.7,"
+                    + "application/rdf+xml;q=0.6,*/*;q=0.1,"
                     + "text/html;q=0,application/xhtml+xml;q=0,text/n3;q=0,application/n3;q=0"),
 
     /** Whatever the server has, after it could not provide {@link #RDF}. */

@@ -85,6 +85,13 @@ public record CacheDirectives(
         return sharing == Sharing.ALWAYS || (sharing == Sharing.AT_UNIFORM_ORIGIN && rules.uniform());
     }
 
+    /** Returns these directives for a document that is the same for every reader unless its fields say otherwise. */
+    CacheDirectives assumeUniform() {
+        return sharing == Sharing.AT_UNIFORM_ORIGIN
+                ? new CacheDirectives(fields, lifetimeSeconds, storable, Sharing.ALWAYS, declaredPublic)
+                : this;
+    }
+
     static CacheDirectives parse(Fields fields) {
         Map<String, Integer> control = parseList(fields.cacheControl());
         Map<String, Integer> vary = parseList(fields.vary());

@@ -155,7 +155,9 @@ public final class ResponseInterpreter {
     }
 
     private PodResponse createDocument(SentRequest request, Content content, Metadata metadata) {
-        CacheDirectives directives = getDirectives(metadata.fields());
+        CacheDirectives directives = request.url().representation() == Representation.JSON_LD_CONTEXT
+                ? getDirectives(metadata.fields()).assumeUniform()
+                : getDirectives(metadata.fields());
         boolean shared = PodResponse.canStandIn(request.scope(), request.rules(), metadata.status(), directives)
                 && directives.lifetimeSeconds() > 0;
         long ageOriginNanos =

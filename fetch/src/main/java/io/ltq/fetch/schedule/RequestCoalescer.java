@@ -7,6 +7,7 @@ import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
@@ -74,7 +75,7 @@ final class RequestCoalescer {
      * false means that none is to be expected.
      */
     boolean prefersAnonymous(Pod pod, Waiter waiter) {
-        if (waiter.scope.isAnonymous()) {
+        if (waiter.scope.isAnonymous() || waiter.wasRejected) {
             return true;
         }
         int requestCount = 0;
@@ -95,7 +96,10 @@ final class RequestCoalescer {
                 return (stored != null && stored.isAnonymousDocument())
                         || findJoinable(pod, waiter, CredentialScope.ANONYMOUS) != null;
             }
-            return !waiter.requiresCredential && (isContended || (stored != null && stored.canStandIn()));
+            return !waiter.requiresCredential
+                    && (isContended
+                            || waiter.url.representation() == Representation.JSON_LD_CONTEXT
+                            || (stored != null && stored.canStandIn()));
         }
         if (visibility != Visibility.SHARED && isContended && history.tryBeginRecheck(waiter.url)) {
             // It will probably fail again, so no query waits for it.

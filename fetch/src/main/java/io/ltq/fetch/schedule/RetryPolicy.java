@@ -93,6 +93,14 @@ final class RetryPolicy {
                     request,
                     new FetchResult.Missed(
                             Reason.CREDENTIAL_REJECTED, status, "The server's WWW-Authenticate reports invalid_token"));
+        } else if (status == UNAUTHORIZED && request.token != null && !request.isForIssuer()) {
+            // A server that knows no such token may reject it even for a public document.
+            request.endRequest(waiter -> {
+                waiter.wasRejected = true;
+                waiter.acceptsAnonymousCopy = true;
+                outcomes.resubmitWaiter(waiter);
+            });
+            return true;
         }
         return isExpired || isTokenIgnored;
     }

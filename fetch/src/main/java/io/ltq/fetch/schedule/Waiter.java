@@ -74,8 +74,11 @@ public final class Waiter {
     /** Whether an anonymous copy is expected to exist, so that shedding still serves it. */
     boolean hasAnonymousCopy;
 
-    /** Set once the pod limit has prevented the request with its credential. */
+    /** Set once the pod limit has prevented the request with its credential, or that {@link #wasRejected}. */
     boolean acceptsAnonymousCopy;
+
+    /** Whether the request with its credential got a 401. */
+    boolean wasRejected;
 
     boolean requiresNewConnection;
     boolean requiresHttp1;

@@ -9,6 +9,7 @@ import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.RunningClock;
+import io.ltq.fetch.cache.ResponseInterpreter;
 import io.ltq.fetch.cache.ResponseInterpreter.Content;
 import io.ltq.fetch.http.Body;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The ways in which a waiter leaves its request: with a result, for another attempt, or back to its session. */
 final class WaiterOutcomes {
+    /** The result of a request that got a 401, whatever kept the anonymous one from replacing it. */
+    private static final FetchResult REJECTION =
+            ResponseInterpreter.describeStatus(Reason.CREDENTIAL_REJECTED, HttpResponseStatus.UNAUTHORIZED.code());
 
     private static final int MAX_RETRY_COUNT = 3;
 
@@ -34,8 +38,9 @@ final class WaiterOutcomes {
 
     void completeWaiter(Waiter waiter, FetchResult result) {
         discardWaiter(waiter);
-        FetchResult reported =
-                waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;
+        FetchResult reported = waiter.wasRejected && !(result instanceof FetchResult.Fetched)
+                ? REJECTION
+                : waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;
         if (waiter.requester.isClosed()) {
             return;
         }

@@ -270,6 +270,25 @@ class SharingTest {
     }
 
     @Test
+    void sharesAContextWithoutLifetimeAmongAllUsers() {
+        pods.revokeUniformOrigin();
+        pods.responder = arrival -> Reply.of(200, 50);
+        List<Demand> demands = new ArrayList<>();
+
+        for (int userIndex = 0; userIndex < 120; userIndex++) {
+            demands.addAll(pods.requestDocuments("user" + userIndex, List.of("/pod/terms#context")));
+            pods.runFor(33);
+        }
+        pods.runFor(2000);
+
+        assertThat(demands)
+                .allSatisfy(demand -> assertThat(demand.result)
+                        .isInstanceOfSatisfying(
+                                FetchResult.Fetched.class,
+                                context -> assertThat(context.isAnonymousCopy()).isFalse()));
+    }
+
+    @Test
     void distinguishesWithheldRejectedAndDenied() {
         pods.responder = arrival -> Reply.of(Integer.parseInt(arrival.path().substring("/pod/".length())), 10);
         assertThat(pods.fetchDocument("alice", "/pod/401").getReason()).isEqualTo(Reason.CREDENTIAL_REJECTED);

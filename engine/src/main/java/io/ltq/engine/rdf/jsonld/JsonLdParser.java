@@ -14,9 +14,6 @@ import java.util.regex.Pattern;
 
 /** Parses JSON-LD bodies into a {@link TripleCollector}, and reuses its buffers between them. Confined to one thread. */
 public final class JsonLdParser {
-    private static final String ACTIVITY_STREAMS_CONTEXT = "https://www.w3.org/ns/activitystreams";
-    private static final Pattern ACTIVITY_STREAMS_REFERENCE =
-            Pattern.compile("https?://www\\.w3\\.org/ns/activitystreams(?:\\.jsonld)?#?");
     private static final List<byte[]> JSON_LD_MARKERS = List.of("@context\"".getBytes(UTF_8), "@id\"".getBytes(UTF_8));
     private static final Pattern REMOTE_CONTEXT_START = Pattern.compile("\\{\\s*+\"@context\"\\s*+:[\\s\\[]*+\"");
     private static final int MAX_START_BYTES = 48;
@@ -56,7 +53,7 @@ public final class JsonLdParser {
         } else if (syntax == RdfSyntax.ACTIVITY_STREAMS
                 && tape.isObject(JsonTape.ROOT)
                 && !namesActivityStreamsContext()) {
-            context = processor.applyImplied(context, ACTIVITY_STREAMS_CONTEXT, JsonTape.ROOT);
+            context = processor.applyImplied(context, PreloadedContexts.ACTIVITY_STREAMS_URL, JsonTape.ROOT);
         }
         new Expander(tape, terms, processor)
                 .expandElement(context, TermDefinition.UNDEFINED, JsonTape.ROOT, ItemSink.FREE_FLOATING);
@@ -79,7 +76,7 @@ public final class JsonLdParser {
         }
         for (int item = tape.getFirstItem(context); item < tape.skipToken(context); item = tape.skipToken(item)) {
             if (tape.isString(item)
-                    && ACTIVITY_STREAMS_REFERENCE
+                    && PreloadedContexts.ACTIVITY_STREAMS_REFERENCE
                             .matcher(new String(tape.copyText(item), UTF_8))
                             .matches()) {
                 return true;

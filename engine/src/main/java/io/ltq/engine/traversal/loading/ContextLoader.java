@@ -3,6 +3,7 @@ package io.ltq.engine.traversal.loading;
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts.RemoteContext;
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
@@ -38,11 +39,15 @@ final class ContextLoader {
     private final List<ContextRequest> requests = new ArrayList<>();
     private final Map<String, CompletableFuture<Optional<String>>> failuresByUrl = new HashMap<>();
     private final Map<String, RemoteContext> contextsByUrl = new ConcurrentHashMap<>();
-    private final JsonLdContexts contexts = new JsonLdContexts(contextsByUrl::get);
+    private final JsonLdContexts contexts;
     private long retainedBytes;
 
-    ContextLoader(FetchSession session) {
+    ContextLoader(FetchSession session, PreloadedContexts preloaded) {
         this.session = session;
+        contexts = new JsonLdContexts(url -> {
+            RemoteContext fetched = contextsByUrl.get(url);
+            return fetched == null ? preloaded.findContext(url) : fetched;
+        });
     }
 
     JsonLdContexts getContexts() {

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.loading;
 
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;
 
@@ -9,8 +10,9 @@ public record LoaderResources(
         BodyBudget bodyBudget,
         ParserPool parserPool,
         ExpansionPermits permits,
+        PreloadedContexts jsonLdContexts,
         TimeSource timeSource) {
     public LoaderResources withFetcher(DocumentFetcher newFetcher) {
-        return new LoaderResources(newFetcher, bodyBudget, parserPool, permits, timeSource);
+        return new LoaderResources(newFetcher, bodyBudget, parserPool, permits, jsonLdContexts, timeSource);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.Access;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.TermDictionary;
+import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -25,7 +26,8 @@ class RequesterTest {
         BodyBudget budget = new BodyBudget(20 * BLOCK_BYTES, TimeSource.SYSTEM);
         TermDictionary dictionary = new TermDictionary();
         Requester requester = new Requester(
-                new LoaderResources(RequesterTest::openSession, budget, null, null, TimeSource.SYSTEM),
+                new LoaderResources(
+                        RequesterTest::openSession, budget, null, null, PreloadedContexts.DEFAULT, TimeSource.SYSTEM),
                 new FetchContext("user", null, 0, 0, 0, 0),
                 dictionary,
                 () -> {});
