@@ -33,3 +33,8 @@ A client that sends an eleventh exceeds the limit at A. One that does not skips 
 | Keep all timed-out requests open | Not built. They would occupy the workers that a server needs in order to answer a later one |
 
 So the limit still assumes that one origin's backends stall together. A new owner does not learn of the former owner's unanswered requests.
+
+## Measured coverage
+
+Three nodes, the simulator and the generator shared three cores with a compiler, at one homepage a second over 50,000 pods, 5% of them timing out. Two
+runs read 99.986% (86 homepages) and 100% (37) of the readable documents, and no pod got over 10 requests in a second. There was no run without the fix.
