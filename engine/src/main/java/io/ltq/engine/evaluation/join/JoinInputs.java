@@ -31,6 +31,17 @@ import org.apache.jena.graph.Triple;
 final class JoinInputs {
     private static final int NO_KEYS = -1;
 
+    /** The inputs that can supply a leaf's keys, in ascending order of preference. */
+    private enum KeySource {
+        UNSUITABLE,
+        /** A pattern whose object is the leaf's subject. */
+        LINK,
+        /** Any input but a pattern. It may have a filter or a semi-join. */
+        OPERATOR,
+        /** A pattern with a value filter or a constant object. */
+        VALUE_TEST
+    }
+
     private JoinInputs() {}
 
     static List<JoinInput> createInputs(List<PlanNode> operands, OperatorContext context) {
@@ -41,7 +52,7 @@ final class JoinInputs {
         List<JoinInput> inputs = new ArrayList<>();
         for (int position = 0; position < nodes.size(); position++) {
             PlanNode node = nodes.get(position);
-            keyPositions[position] = findKeyPosition(node, nodes, sharedSlots);
+            keyPositions[position] = findKeyPosition(node, nodes, operands, sharedSlots);
             Operator operator = keyPositions[position] == NO_KEYS
                     ? node.createOperator(context)
                     : new SubjectSemiJoin((PatternNode) node, context);
@@ -86,28 +97,38 @@ final class JoinInputs {
                 && node.getSlots().size() == 1;
     }
 
-    /** Prefers keys that have passed a test: a constant object, a filter, a semi-join or a path. */
-    private static int findKeyPosition(PlanNode node, List<PlanNode> nodes, SlotSet sharedSlots) {
+    private static int findKeyPosition(
+            PlanNode node, List<PlanNode> nodes, List<PlanNode> operands, SlotSet sharedSlots) {
         if (!(node instanceof PatternNode leaf)
                 || leaf.getSlots().intersection(sharedSlots).size() != 1) {
             return NO_KEYS;
         }
         int keyPosition = NO_KEYS;
+        KeySource bestSource = KeySource.UNSUITABLE;
         for (int position = 0; position < nodes.size(); position++) {
-            PlanNode keys = nodes.get(position);
-            if (keys.getSchema().emission() != Emission.STREAMING || !SubjectSemiJoinNode.isApplicable(keys, leaf)) {
-                continue;
-            }
-            if (!(keys instanceof PatternNode pattern) || (hasConstantObject(pattern) && !hasConstantObject(leaf))) {
-                return position;
-            }
-            if (keyPosition == NO_KEYS
-                    && pattern.getPattern().getSubjectSlot()
-                            != leaf.getPattern().getSubjectSlot()) {
+            KeySource source = classifyKeys(nodes.get(position), operands.get(position), leaf);
+            if (source.compareTo(bestSource) > 0) {
                 keyPosition = position;
+                bestSource = source;
             }
         }
         return keyPosition;
+    }
+
+    /** {@code operand} is {@code keys} without any value filter. No two leaves can become each other's keys. */
+    private static KeySource classifyKeys(PlanNode keys, PlanNode operand, PatternNode leaf) {
+        if (keys.getSchema().emission() != Emission.STREAMING || !SubjectSemiJoinNode.isApplicable(keys, leaf)) {
+            return KeySource.UNSUITABLE;
+        }
+        if (!(keys instanceof PatternNode pattern)) {
+            return keys.equals(operand) ? KeySource.OPERATOR : KeySource.VALUE_TEST;
+        }
+        if (hasConstantObject(pattern) && !hasConstantObject(leaf)) {
+            return KeySource.VALUE_TEST;
+        }
+        return pattern.getPattern().getSubjectSlot() == leaf.getPattern().getSubjectSlot()
+                ? KeySource.UNSUITABLE
+                : KeySource.LINK;
     }
 
     private static boolean hasConstantObject(PatternNode node) {

@@ -1,5 +1,7 @@
 package io.ltq.engine.evaluation.state;
 
+import java.util.Arrays;
+
 /**
  * A bitmap of the values in one column of a table, with false positives but no false negatives. Term ids are dense, so
  * a few kilobytes answer most lookups that would otherwise miss the processor's cache twice in a hash index.
@@ -7,6 +9,8 @@ package io.ltq.engine.evaluation.state;
 final class ColumnFilter {
     /** Bounds the bitmap's size. Values that agree in these bits share one bit. */
     private static final int VALUE_MASK = (1 << 20) - 1;
+
+    private static final int MIN_WORD_COUNT = 16;
 
     private final RowTable table;
     private final int column;
@@ -37,7 +41,9 @@ final class ColumnFilter {
     private void addValue(int value) {
         int wordIndex = getWordIndex(value);
         if (wordIndex >= words.length) {
-            words = registry.ensureLength(words, wordIndex + 1);
+            int length = Math.max(MIN_WORD_COUNT, 2 * Integer.highestOneBit(wordIndex));
+            registry.addRetainedBytes((long) (length - words.length) * Integer.BYTES);
+            words = Arrays.copyOf(words, length);
         }
         words[wordIndex] |= 1 << value;
     }

@@ -49,7 +49,7 @@ public final class DemandExtractor implements LinkExtractor {
             List<PinnedDocument> pinnedDocuments) {
         DemandRule demand = requireNonNull(rule.demand());
         this.documents = documents;
-        gate = new LinkGate(documents);
+        gate = new LinkGate(dictionary, documents);
         pinnedDocuments.forEach(pinned -> gate.releaseUrl(pinned.urlTerm()));
         walk = LinkExtractor.createGated((PathAutomaton) rule.links(), dictionary, documents, gate);
         RowSink linkSink = (terms, sortKey, rank, support) -> acceptLink(terms);

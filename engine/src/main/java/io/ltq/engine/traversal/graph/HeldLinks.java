@@ -2,23 +2,21 @@ package io.ltq.engine.traversal.graph;
 
 import io.ltq.engine.storage.IntRecords;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
- * The links that a walk has found to URLs that may not be fetched yet. Most never will be, so they are indexed by the
- * hash of their URL, which gets no document. Buckets are chained and few, so that adding a link
- * seldom misses the processor's cache. Confined to the query's thread.
+ * The links that a walk has found to URLs that may not be fetched yet. Most never will be, so their URLs get no document.
+ * A fixed number of consecutive URL terms share a list. New URLs have ascending terms, so adding a link seldom misses the
+ * processor's cache. Confined to the query's thread.
  */
 final class HeldLinks {
-    private static final int MAX_LINKS_PER_BUCKET = 4;
-    private static final int MAX_UNINSERTED_LINKS = 1024;
+    private static final int TERMS_PER_LIST = 8;
 
     // The fields of a link.
-    private static final int URL_HASH = 0;
-    private static final int NEXT_LINK = 1;
-    private static final int TARGET = 2;
-    private static final int ORIGIN = 3;
-    private static final int LINK_FIELD_COUNT = 4;
+    private static final int NEXT_LINK = 0;
+    private static final int TARGET = 1;
+    private static final int ORIGIN = 2;
+    private static final int LINK_FIELD_COUNT = 3;
 
     // The fields of an origin, which consecutive links that differ only in their target share.
     private static final int SOURCE = 0;
@@ -28,9 +26,7 @@ final class HeldLinks {
     private static final int SUPPLIER_INDEX = 4;
     private static final int ORIGIN_FIELD_COUNT = 5;
 
-    // The values of NEXT_LINK at the end of a chain, and in a link that is in none.
-    private static final int NO_LINK = -1;
-    private static final int REMOVED = -2;
+    private static final int NO_LINK = 0;
 
     /** Receives the step along {@code edge} into {@code state}, which the walk of {@code visit} found in a supplier. */
     @FunctionalInterface
@@ -41,32 +37,36 @@ final class HeldLinks {
     private final IntRecords links = new IntRecords(LINK_FIELD_COUNT);
     private final IntRecords origins = new IntRecords(ORIGIN_FIELD_COUNT);
     private final IntArrayList removedLinks = new IntArrayList();
-    private int[] buckets = {NO_LINK};
-    private int insertedCount;
+    private final IntRecords firstLinks = new IntRecords(1);
+    private final IntUnaryOperator urlTermsByTarget;
 
-    void addLink(int urlHash, long edge, int state, int visit, int supplierIndex) {
-        int link = links.addRecord();
-        links.setField(link, URL_HASH, urlHash);
-        links.setField(link, TARGET, EdgeIndex.getTarget(edge));
-        links.setField(link, ORIGIN, internOrigin(edge, state, visit, supplierIndex));
-        if (links.getSize() - insertedCount == MAX_UNINSERTED_LINKS) {
-            insertNewLinks();
-        }
+    HeldLinks(IntUnaryOperator urlTermsByTarget) {
+        this.urlTermsByTarget = urlTermsByTarget;
+        // Reserves the index NO_LINK.
+        links.addRecord();
     }
 
-    /** Removes the links with {@code urlHash} and passes them, newest first, to {@code consumer}, which may add links. */
-    void removeLinks(int urlHash, LinkConsumer consumer) {
-        insertNewLinks();
-        int bucket = urlHash & (buckets.length - 1);
+    void addLink(long edge, int state, int visit, int supplierIndex) {
+        int list = urlTermsByTarget.applyAsInt(EdgeIndex.getTarget(edge)) / TERMS_PER_LIST;
+        firstLinks.extendTo(list + 1);
+        int link = links.addRecord();
+        links.setField(link, NEXT_LINK, firstLinks.getField(list, 0));
+        links.setField(link, TARGET, EdgeIndex.getTarget(edge));
+        links.setField(link, ORIGIN, internOrigin(edge, state, visit, supplierIndex));
+        firstLinks.setField(list, 0, link);
+    }
+
+    /** Removes the links to {@code urlTerm} and passes them, newest first, to {@code consumer}, which may add links. */
+    void removeLinks(int urlTerm, LinkConsumer consumer) {
+        int list = urlTerm / TERMS_PER_LIST;
         int previous = NO_LINK;
         removedLinks.clear();
-        for (int link = buckets[bucket]; link != NO_LINK; ) {
+        for (int link = list < firstLinks.getSize() ? firstLinks.getField(list, 0) : NO_LINK; link != NO_LINK; ) {
             int next = links.getField(link, NEXT_LINK);
-            if (links.getField(link, URL_HASH) == urlHash) {
+            if (urlTermsByTarget.applyAsInt(links.getField(link, TARGET)) == urlTerm) {
                 removedLinks.add(link);
-                links.setField(link, NEXT_LINK, REMOVED);
                 if (previous == NO_LINK) {
-                    buckets[bucket] = next;
+                    firstLinks.setField(list, 0, next);
                 } else {
                     links.setField(previous, NEXT_LINK, next);
                 }
@@ -81,7 +81,7 @@ final class HeldLinks {
     }
 
     long getRetainedBytes() {
-        return links.getRetainedBytes() + origins.getRetainedBytes() + (long) Integer.BYTES * buckets.length;
+        return links.getRetainedBytes() + origins.getRetainedBytes() + firstLinks.getRetainedBytes();
     }
 
     private int internOrigin(long edge, int state, int visit, int supplierIndex) {
@@ -112,25 +112,5 @@ final class HeldLinks {
                 origins.getField(origin, STATE),
                 origins.getField(origin, VISIT),
                 origins.getField(origin, SUPPLIER_INDEX));
-    }
-
-    /** In one short loop, the cache misses on the buckets overlap. */
-    private void insertNewLinks() {
-        if (links.getSize() > MAX_LINKS_PER_BUCKET * buckets.length) {
-            buckets = new int[Integer.highestOneBit(links.getSize())];
-            Arrays.fill(buckets, NO_LINK);
-            insertedCount = 0;
-        }
-        for (; insertedCount < links.getSize(); insertedCount++) {
-            if (links.getField(insertedCount, NEXT_LINK) != REMOVED) {
-                insertLink(insertedCount);
-            }
-        }
-    }
-
-    private void insertLink(int link) {
-        int bucket = links.getField(link, URL_HASH) & (buckets.length - 1);
-        links.setField(link, NEXT_LINK, buckets[bucket]);
-        buckets[bucket] = link;
     }
 }

@@ -2,6 +2,7 @@ package io.ltq.engine.traversal.graph;
 
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
+import io.ltq.engine.rdf.TermDictionary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,7 +22,7 @@ public final class LinkGate {
     private static final int PROFILE_LINK_BYTES = 64;
 
     private final DocumentTable documents;
-    private final HeldLinks heldLinks = new HeldLinks();
+    private final HeldLinks heldLinks;
     private final BitSet demandedUrlTerms = new BitSet();
     private final BitSet releasedUrlTerms = new BitSet();
     private final Map<Document, List<Document>> profilesByDocument = new HashMap<>();
@@ -29,7 +30,8 @@ public final class LinkGate {
     private HeldLinks.LinkConsumer linkFollower = (edge, state, visit, supplierIndex) -> {};
     private int profileLinkCount;
 
-    public LinkGate(DocumentTable documents) {
+    public LinkGate(TermDictionary dictionary, DocumentTable documents) {
+        heldLinks = new HeldLinks(dictionary::removeFragment);
         this.documents = documents;
     }
 
@@ -46,7 +48,7 @@ public final class LinkGate {
     public void releaseUrl(int urlTerm) {
         if (!releasedUrlTerms.get(urlTerm)) {
             releasedUrlTerms.set(urlTerm);
-            heldLinks.removeLinks(hashUrl(urlTerm), linkFollower);
+            heldLinks.removeLinks(urlTerm, linkFollower);
         }
     }
 
@@ -109,7 +111,7 @@ public final class LinkGate {
         if (urlTerm == NONE || releasedUrlTerms.get(urlTerm) || documents.findDocument(urlTerm) != null) {
             return false;
         }
-        heldLinks.addLink(hashUrl(urlTerm), edge, state, visit, supplier.getIndex());
+        heldLinks.addLink(edge, state, visit, supplier.getIndex());
         return true;
     }
 
@@ -119,10 +121,5 @@ public final class LinkGate {
                 .computeIfAbsent(document, unused -> new ArrayList<>(1))
                 .add(profile);
         profileLinkCount++;
-    }
-
-    /** A URL is usually followed by its term with a fragment, so this keeps the hashes of new URLs consecutive. */
-    private static int hashUrl(int urlTerm) {
-        return urlTerm >>> 1;
     }
 }
