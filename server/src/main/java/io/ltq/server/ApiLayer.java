@@ -75,6 +75,7 @@ final class ApiLayer {
         keys = resources.addResource(new KeyRegistry(
                 config.keyDirectory(), config.retention(), membership, forwarder, logStore::selectStoredIds, time));
         readiness = new Readiness(membership, logWritable, keys::hasCaughtUp);
+        keys.refuseRequestsWhile(readiness::isPartitioned);
         admission = resources.addResource(
                 new AdmissionController(engineLayer.createLoadSources(), config.targetUtilization(), config.machine()));
         localQueries = new LocalQueries(

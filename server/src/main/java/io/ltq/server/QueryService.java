@@ -51,7 +51,7 @@ final class QueryService implements AutoCloseable {
         this.admission = admission;
         this.localQueries = localQueries;
         launcher = new QueryLauncher(cluster, engine, admission, localQueries, recorder, workers);
-        partitionDetector = new PartitionDetector(cluster.membership(), admission::hasPeerReports);
+        partitionDetector = new PartitionDetector(cluster.membership(), admission::countPeerReports);
         long intervalMillis = ClusterTimes.TICK_INTERVAL.toMillis();
         maintenance.scheduleWithFixedDelay(
                 this::maintainQueries, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
@@ -94,7 +94,9 @@ final class QueryService implements AutoCloseable {
         if (!cluster.readiness().isReady()) {
             localQueries.recordOutage();
         }
-        if (partitionDetector.detectPartition(ClusterTimes.TICK_INTERVAL)) {
+        boolean isPartitioned = partitionDetector.detectPartition(ClusterTimes.TICK_INTERVAL);
+        cluster.readiness().setPartitioned(isPartitioned);
+        if (isPartitioned) {
             abandonQueries("partition");
         }
     }

@@ -198,8 +198,8 @@ public final class AdmissionController implements AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
-    public boolean hasPeerReports() {
-        return !sources.peerLoads().get().isEmpty();
+    public int countPeerReports() {
+        return sources.peerLoads().get().size();
     }
 
     /** Returns whether no query holds a permit. */

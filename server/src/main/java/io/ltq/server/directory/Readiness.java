@@ -12,6 +12,7 @@ public final class Readiness {
     private final BooleanSupplier logWritable;
     private final BooleanSupplier keysImported;
     private volatile boolean draining;
+    private volatile boolean partitioned;
 
     public Readiness(Membership membership, BooleanSupplier logWritable, BooleanSupplier keysImported) {
         this.membership = membership;
@@ -27,9 +28,19 @@ public final class Readiness {
         return draining;
     }
 
+    /** Records the latest result of the {@link PartitionDetector}. */
+    public void setPartitioned(boolean partitioned) {
+        this.partitioned = partitioned;
+    }
+
+    /** A lease ends the partition before the next detection does. */
+    public boolean isPartitioned() {
+        return partitioned && !membership.hasLease();
+    }
+
     /** Returns whether this node is unready for a reason that a caller should not wait out. */
     public boolean isOutOfService() {
-        return draining || membership.hasSlowNetwork();
+        return draining || isPartitioned() || membership.hasSlowNetwork();
     }
 
     public boolean isReady() {

@@ -27,6 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -76,6 +77,8 @@ public final class KeyRegistry implements AutoCloseable {
     /** The registrar's copy is guarded by its lock, for which a ballot must not wait. */
     private volatile MemberSet lastMembers = MemberSet.EMPTY;
 
+    private volatile BooleanSupplier isPartitioned = () -> false;
+
     /** Loads the bindings in {@code directory}. */
     public KeyRegistry(
             Path directory,
@@ -119,6 +122,11 @@ public final class KeyRegistry implements AutoCloseable {
                 new BindingImporter(Rendezvous.formatId(membership.getSelf()), registrar, peers, importThread);
         importThread.scheduleWithFixedDelay(
                 importer::startImports, 0, ClusterTimes.TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Fails requests at once while {@code isPartitioned} holds, so that clients try another node without waiting for timeouts. */
+    public void refuseRequestsWhile(BooleanSupplier isPartitioned) {
+        this.isPartitioned = isPartitioned;
     }
 
     public void addRoutes(Router router) {
@@ -184,6 +192,9 @@ public final class KeyRegistry implements AutoCloseable {
     }
 
     private CompletableFuture<String> decideRequest(Request request) {
+        if (isPartitioned.getAsBoolean()) {
+            return CompletableFuture.failedFuture(Ballot.createUndecided());
+        }
         return repeatBallot(request).thenApply(winnerId -> {
             if (winnerId.equals(KeyBinding.NO_CAPACITY_ID)) {
                 throw new LtqException(

@@ -290,6 +290,15 @@ class KeyRegistryTest {
     }
 
     @Test
+    void partitionedNodeRefusesWithoutWaitingForVotes() throws IOException {
+        startCluster("a", "b", "c");
+        Stream.of("b", "c").forEach(nodeId -> voteGates.put(nodeId, new CompletableFuture<>()));
+        nodes.get("a").registry().refuseRequestsWhile(() -> true);
+
+        assertUnavailable(bindKey("a", "first"));
+    }
+
+    @Test
     void registrarsWithoutLeaseAbstain() throws IOException {
         startCluster("a", "b", "c");
         Stream.of("a", "b").forEach(nodeId -> nodes.get(nodeId).membership().leaseHeld = false);

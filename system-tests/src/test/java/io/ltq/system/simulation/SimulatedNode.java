@@ -146,7 +146,7 @@ final class SimulatedNode {
     }
 
     private void startPartitionDetector() {
-        PartitionDetector detector = new PartitionDetector(membership, admission::hasPeerReports);
+        PartitionDetector detector = new PartitionDetector(membership, admission::countPeerReports);
         apiThread.scheduleWithFixedDelay(
                 () -> {
                     if (detector.detectPartition(ClusterTimes.TICK_INTERVAL)) {
