@@ -72,3 +72,20 @@ The member lists that a node stores for its restart record how keys were assigne
 `ZoneFailureTest` runs six nodes and three coordinators under 2 queries a second. It kills one zone, and cuts one off, and
 restores it only after the interrupted queries have ended. With all processes on three cores, all 109 and 79 accepted queries
 ended complete and verified. The longest took 10 s in one run and 26 s in the other.
+
+Single runs of the same cluster then lost a zone for 30 s. A query takes about 3 s without a fault.
+
+| The zone | Accepted and verified | Longest query, s | New queries on the other zones |
+| --- | --- | --- | --- |
+| Paused, with a following coordinator | 163 | 9.5 | Ended in 5 to 6 s if sent in the first second, and as usual after 2 s |
+| Paused, with the leading coordinator | 164 | 11.8 | Ended in 5 to 6 s if sent in the first second, and as usual after 3 s |
+| Cut off, but reachable by clients | 169 | 14.1 | |
+| The same, after the changes below | 171 | 10.2 | |
+
+None waited for the add timeout. At this load and size, the runs say nothing about capacity or the cost of a zone's return.
+
+**A zone that is cut off holds on to its clients.** Its nodes still heard each other, so they took the missing lease for a
+coordinator election, and abandoned their queries after 8 s instead of 5 s. Peers now count as responding only if they
+make a majority. Those nodes also answered a new call only after 2.5 to 4.6 s. The first guess was their wait for readiness, but that is 1 s: the
+rest was the lookup of the call's idempotency key, whose registrars are in the other zones. A node that has detected its
+partition now skips both, and answered in 9 to 92 ms.
