@@ -4,7 +4,7 @@ import static io.ltq.fetch.FetchTimes.QUERY_LIFETIME_NANOS;
 
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.CredentialScope;
@@ -81,12 +81,10 @@ public final class ResponseCache {
 
     /** Returns the latest stored response, which may be stale, unless it was interpreted under other {@code rules}. */
     public @Nullable PodResponse findResponse(DocumentUrl url, CredentialScope scope, OriginRules rules) {
-        StoredResponse entry = scope.isAnonymous() || credentialedCounts[getCountIndex(scope)] > 0
-                ? entries.get(computeKey(url, scope))
-                : null;
+        StoredResponse entry = findEntry(url, scope);
         if (entry == null
                 || clock.getMonotonicNanos() - entry.sentAtNanos >= FetchConfig.CACHE_IDLE_TIMEOUT.toNanos()
-                || !entry.matchesRequest(url, scope, rules)) {
+                || !entry.matchesRules(rules)) {
             return null;
         }
         entry.wasRead = true;
@@ -94,17 +92,24 @@ public final class ResponseCache {
     }
 
     /**
-     * Returns the document that {@link #findResponse} has just found, as {@code projector} reduces it to
-     * {@code predicates}. The queries of one template thus share the parse, and do not read the body.
+     * Returns {@code document}, a response for {@code url} under {@code scope}, as {@code projector} reduces it to {@code
+     * predicates}. While its content is stored, the queries of one template share that parse, and do not read the body.
      */
-    public FetchResult.Fetched projectDocument(
-            DocumentUrl url, CredentialScope scope, PredicateSet predicates, Supplier<FetchResult.Fetched> projector) {
-        StoredResponse entry = entries.get(computeKey(url, scope));
-        FetchResult.Fetched stored = entry.findProjected(predicates);
-        if (stored != null) {
-            return stored;
+    public Fetched projectDocument(
+            DocumentUrl url,
+            CredentialScope scope,
+            Fetched document,
+            PredicateSet predicates,
+            Supplier<Fetched> projector) {
+        StoredResponse entry = findEntry(url, scope);
+        if (entry == null || !entry.hasContent(document)) {
+            return projector.get();
         }
-        FetchResult.Fetched projected = projector.get();
+        byte[] block = entry.findBlock(predicates);
+        if (block != null) {
+            return document.withBody(block, predicates);
+        }
+        Fetched projected = projector.get();
         if (projected.projection() != null) {
             countEntry(entry, -1);
             entry.setProjected(projected);
@@ -121,6 +126,12 @@ public final class ResponseCache {
             return;
         }
         StoredResponse added = new StoredResponse(url, response, clock.getNanos());
+        if (stored != null
+                && stored.matchesRequest(url, response.scope())
+                && response.result() instanceof Fetched document
+                && stored.hasContent(document)) {
+            added.copyProjection(stored);
+        }
         if (budget.canHold(added.getByteCount())) {
             added.wasRead = stored != null;
             countEntry(entries.putAndMoveToLast(key, added), -1);
@@ -147,6 +158,13 @@ public final class ResponseCache {
             advanceHand(false);
         }
         evictExcess();
+    }
+
+    private @Nullable StoredResponse findEntry(DocumentUrl url, CredentialScope scope) {
+        StoredResponse entry = scope.isAnonymous() || credentialedCounts[getCountIndex(scope)] > 0
+                ? entries.get(computeKey(url, scope))
+                : null;
+        return entry != null && entry.matchesRequest(url, scope) ? entry : null;
     }
 
     private void evictExcess() {

@@ -14,6 +14,7 @@ import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.engine.rdf.TermBuffer;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
+import io.ltq.engine.spi.UrlPaths;
 import io.ltq.fetch.credential.CredentialScope;
 import io.ltq.fetch.http.Body;
 import io.ltq.fetch.http.ResponseHead;
@@ -141,17 +142,25 @@ public final class ResponseInterpreter {
 
     /** Resolves a header field's URI reference and drops its fragment; null unless the result is an http(s) IRI. */
     public static @Nullable String resolveReference(DocumentUrl base, String fieldValue) {
-        // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
-        // Other bytes are escaped, as browsers do.
-        boolean isUtf8 = ByteBufUtil.isText(Unpooled.wrappedBuffer(fieldValue.getBytes(ISO_8859_1)), UTF_8);
-        byte[] reference = (isUtf8 ? NON_IRI_CHARACTER : NON_URI_CHARACTER)
-                .matcher(fieldValue.split("#", 2)[0])
-                .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)))
-                .getBytes(ISO_8859_1);
+        byte[] reference =
+                escapeReference(fieldValue.split("#", 2)[0], fieldValue).getBytes(ISO_8859_1);
         TermBuffer resolved = new TermBuffer();
         new BaseIri(base.text().getBytes(UTF_8)).resolveReference(reference, 0, reference.length, true, resolved);
         String target = new String(resolved.removeFrom(0), UTF_8);
         return DocumentUrl.parse(target) == null ? null : target;
+    }
+
+    /** Escapes what {@code reference}, a part of {@code fieldValue}, cannot contain as an IRI. */
+    private static String escapeReference(String reference, String fieldValue) {
+        if (reference.chars().allMatch(UrlPaths::isAllowed)) {
+            return reference;
+        }
+        // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
+        // Other bytes are escaped, as browsers do.
+        boolean isUtf8 = ByteBufUtil.isText(Unpooled.wrappedBuffer(fieldValue.getBytes(ISO_8859_1)), UTF_8);
+        return (isUtf8 ? NON_IRI_CHARACTER : NON_URI_CHARACTER)
+                .matcher(reference)
+                .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
     }
 
     private PodResponse createDocument(SentRequest request, Content content, Metadata metadata) {

@@ -91,17 +91,29 @@ final class StoredResponse {
         responseBytes = OVERHEAD_BYTES + urlEnd + response.getFieldBytes() + body.length;
     }
 
-    /** Returns whether this answered {@code url} under {@code requestScope}, and was interpreted under the same rules. */
-    boolean matchesRequest(DocumentUrl url, CredentialScope requestScope, OriginRules requestRules) {
+    /** Returns whether this answered {@code url} under {@code requestScope}. */
+    boolean matchesRequest(DocumentUrl url, CredentialScope requestScope) {
         return representation == url.representation()
                 && scope.equals(requestScope)
-                && rules.uniform() == requestRules.uniform()
-                && new AsciiString(fields, 0, urlEnd, /* copy= */ false).contentEquals(url.text());
+                && url.text().equals(new String(fields, 0, urlEnd, ISO_8859_1));
+    }
+
+    /** Returns whether {@code requestRules} would interpret this response in the same way. */
+    boolean matchesRules(OriginRules requestRules) {
+        return rules.uniform() == requestRules.uniform();
+    }
+
+    /** Returns whether this has the triples of {@code document}, a response for the same URL. */
+    boolean hasContent(Fetched document) {
+        byte[] sha256 = document.sha256();
+        return otherResult == null
+                && Arrays.equals(fields, entityTagEnd, fields.length, sha256, 0, sha256.length)
+                && contentType.equals(document.contentType());
     }
 
     PodResponse toResponse() {
         return new PodResponse(
-                otherResult == null ? createDocument(body, null) : otherResult,
+                otherResult == null ? createDocument() : otherResult,
                 scope,
                 rules,
                 status,
@@ -113,9 +125,14 @@ final class StoredResponse {
                 transferredAtNanos);
     }
 
-    @Nullable
-    Fetched findProjected(PredicateSet predicates) {
-        return predicates.equals(projection) ? createDocument(projectedBody, predicates) : null;
+    byte @Nullable [] findBlock(PredicateSet predicates) {
+        return predicates.equals(projection) ? projectedBody : null;
+    }
+
+    /** Requires that {@code source} has the same content. */
+    void copyProjection(StoredResponse source) {
+        projection = source.projection;
+        projectedBody = source.projectedBody;
     }
 
     void setProjected(Fetched projected) {
@@ -137,17 +154,9 @@ final class StoredResponse {
                 fields[0] + fields[fields.length - 1] + projectedBody.length + directives.lifetimeSeconds());
     }
 
-    private Fetched createDocument(byte[] documentBody, @Nullable PredicateSet predicates) {
+    private Fetched createDocument() {
         byte[] sha256 = Arrays.copyOfRange(fields, entityTagEnd, fields.length);
         return new Fetched(
-                documentBody,
-                contentType,
-                sha256,
-                access,
-                fetchedAtMillis,
-                ageOriginNanos,
-                sharedLifetimeNanos,
-                predicates,
-                false);
+                body, contentType, sha256, access, fetchedAtMillis, ageOriginNanos, sharedLifetimeNanos, null, false);
     }
 }

@@ -190,11 +190,19 @@ final class RequestCoalescer {
     }
 
     private void serveWaiter(Waiter waiter, PodResponse response) {
-        serveWaiter(waiter, response, response.result());
-    }
-
-    /** {@code result} is that of {@code response}, or a projection of it. */
-    private void serveWaiter(Waiter waiter, PodResponse response, FetchResult result) {
+        FetchResult result = response.result();
+        PredicateSet predicates = waiter.getPredicates();
+        if (predicates != null
+                && result instanceof FetchResult.Fetched document
+                && document.projection() == null
+                && !waiter.requester.isClosed()) {
+            result = cache.projectDocument(
+                    waiter.url,
+                    response.scope(),
+                    document,
+                    predicates,
+                    () -> outcomes.projectDocument(waiter, document));
+        }
         if (waiter.priority.isNearSeed()) {
             refresher.recordUse(waiter, response);
         }
@@ -216,16 +224,7 @@ final class RequestCoalescer {
             return false;
         }
         counters.addCount(FetchCounter.CACHE_HITS, 1);
-        PredicateSet predicates = waiter.getPredicates();
-        if (predicates != null && stored.result() instanceof FetchResult.Fetched document) {
-            serveWaiter(
-                    waiter,
-                    stored,
-                    cache.projectDocument(
-                            waiter.url, scope, predicates, () -> outcomes.projectDocument(waiter, document)));
-        } else {
-            serveWaiter(waiter, stored);
-        }
+        serveWaiter(waiter, stored);
         return true;
     }
 
@@ -287,6 +286,9 @@ final class RequestCoalescer {
                         || history.predictsReuse(request.url, response)
                         || demand.getDemandPerSecond() < selectiveCachingDemand)) {
             cache.storeResponse(request.url, podBody == null ? response : response.withBody(podBody.toByteArray()));
+            if (response.result() instanceof FetchResult.Fetched document && document.projection() != null) {
+                cache.projectDocument(request.url, request.scope, document, document.projection(), () -> document);
+            }
         } else if (request.replacesStored) {
             cache.removeResponse(request.url, request.scope);
         }
