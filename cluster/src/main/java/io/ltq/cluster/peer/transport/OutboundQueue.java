@@ -6,12 +6,14 @@ import io.ltq.fetch.PacedEventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a connection's messages and writes them in batches. Confined to the channel's event loop, except for {@link #addMessage}.
@@ -40,6 +42,9 @@ final class OutboundQueue {
     private final List<ByteBuf> buffers = new ArrayList<>();
     private final Queue<OutboundMessage> backlog = new ArrayDeque<>();
     private ByteBuf lastBuffer = Unpooled.EMPTY_BUFFER;
+    /** Starts each batch unless it is still being written, so that the few kilobytes that a batch uses stay in the processor's cache. */
+    private @Nullable ByteBuf reusedBuffer;
+
     private boolean hasImmediateFlush;
     private boolean hasTimedFlush;
     private boolean hasForegroundMessage;
@@ -85,6 +90,7 @@ final class OutboundQueue {
     void close() {
         closed = true;
         takeBuffers().forEach(ByteBuf::release);
+        releaseReusedBuffer();
         backlog.forEach(OutboundMessage::onDiscarded);
         backlog.clear();
     }
@@ -97,12 +103,29 @@ final class OutboundQueue {
             return false;
         }
         try {
-            lastBuffer = channel.alloc().ioBuffer(BUFFER_BYTES);
+            lastBuffer = obtainBuffer();
             return buffers.add(lastBuffer);
         } catch (OutOfMemoryError e) {
             failConnection(e);
             return false;
         }
+    }
+
+    private ByteBuf obtainBuffer() {
+        if (reusedBuffer != null && reusedBuffer.capacity() > BUFFER_BYTES) {
+            releaseReusedBuffer();
+        }
+        if (reusedBuffer == null) {
+            reusedBuffer = channel.alloc().ioBuffer(BUFFER_BYTES);
+        }
+        return reusedBuffer.refCnt() == 1
+                ? reusedBuffer.retain().clear()
+                : channel.alloc().ioBuffer(BUFFER_BYTES);
+    }
+
+    private void releaseReusedBuffer() {
+        ReferenceCountUtil.release(reusedBuffer);
+        reusedBuffer = null;
     }
 
     private void encodeMessage(OutboundMessage message) {
