@@ -51,7 +51,9 @@ final class ConnectionHistory {
         if (!failedOrigins.isEmpty()) {
             failedOrigins.clear();
         }
-        failedNamedOrigins.remove(origin);
+        if (!failedNamedOrigins.isEmpty()) {
+            failedNamedOrigins.remove(origin);
+        }
     }
 
     void clearSuspectOrigins(Scope scope, List<String> origins) {

@@ -173,12 +173,15 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     /** Overlaps the cache misses on requests that were last touched a response time ago. */
     @Override
     public void prefetchStreams(IntArrayList streamIds) {
+        int lastStreamId = 0;
         for (int index = 0; index < streamIds.size(); index++) {
+            lastStreamId = Math.max(lastStreamId, streamIds.getInt(index));
             Transfer transfer = streams.findTransfer(streamIds.getInt(index));
             if (transfer != null) {
                 prefetched.add(transfer.exchange);
             }
         }
+        evidence.prefetchConfirmations(lastStreamId);
         client.prefetcher.prefetchResponses(prefetched);
         prefetched.clear();
     }

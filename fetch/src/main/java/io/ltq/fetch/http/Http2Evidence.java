@@ -3,6 +3,7 @@ package io.ltq.fetch.http;
 import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 
+import io.ltq.engine.rdf.Prefetcher;
 import java.util.ArrayDeque;
 
 /**
@@ -13,6 +14,7 @@ final class Http2Evidence extends ConnectionEvidence {
     private static final long MAX_PROMPT_CONFIRMATION_NANOS = TRANSIT_NANOS / 2;
 
     private final Runnable pingWriter;
+    private final Prefetcher prefetcher = new Prefetcher();
     /** In the order of writing. A cancelled request stays here, because it may still arrive. */
     private final ArrayDeque<Transfer> unconfirmed = new ArrayDeque<>(4);
 
@@ -34,6 +36,18 @@ final class Http2Evidence extends ConnectionEvidence {
 
     void recordRequest(Transfer transfer) {
         unconfirmed.add(transfer);
+    }
+
+    /** Loads the requests that a frame on {@code lastStreamId} confirms. */
+    void prefetchConfirmations(int lastStreamId) {
+        int sum = 0;
+        for (Transfer transfer : unconfirmed) {
+            if (transfer.streamId > lastStreamId) {
+                break;
+            }
+            sum += (int) transfer.sentNanos;
+        }
+        prefetcher.consumeValue(sum);
     }
 
     /** Records that the server has sent a frame on the stream of {@code transfer}. */

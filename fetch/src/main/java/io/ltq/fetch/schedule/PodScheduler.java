@@ -71,7 +71,7 @@ public final class PodScheduler {
         refresher = new CacheRefresher(host, clock, counters, demand);
         UrlHistory history = new UrlHistory(clock, cacheBudget.getCacheCount());
         RequestIndex requests = new RequestIndex();
-        prefetcher = new StatePrefetcher(authority, pods, requests, cache, history);
+        prefetcher = new StatePrefetcher(pods, requests, cache, history);
         coalescer = new RequestCoalescer(
                 clock, counters, demand, outcomes, refresher, cache, history, requests, selectiveCachingDemand);
         discovery = new StorageDiscovery(host, clock, pods, outcomes, sharedPauses, sharedRoots);

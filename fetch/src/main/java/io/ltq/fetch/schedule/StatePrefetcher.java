@@ -1,7 +1,6 @@
 package io.ltq.fetch.schedule;
 
 import io.ltq.engine.rdf.Prefetcher;
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.ResponseCache;
 import io.ltq.fetch.cache.UrlHistory;
 import io.ltq.fetch.credential.AccessToken;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StatePrefetcher implements ExchangePrefetcher {
 
     private final Prefetcher prefetcher = new Prefetcher();
-    private final SendAuthority authority;
+
     private final PodTable podTable;
     private final RequestIndex requestIndex;
     private final ResponseCache cache;
@@ -36,13 +35,8 @@ final class StatePrefetcher implements ExchangePrefetcher {
     private int requestCount;
     private int waiterCount;
 
-    StatePrefetcher(
-            SendAuthority authority,
-            PodTable podTable,
-            RequestIndex requestIndex,
-            ResponseCache cache,
-            UrlHistory history) {
-        this.authority = authority;
+    StatePrefetcher(PodTable podTable, RequestIndex requestIndex, ResponseCache cache, UrlHistory history) {
+
         this.podTable = podTable;
         this.requestIndex = requestIndex;
         this.cache = cache;
@@ -151,9 +145,7 @@ final class StatePrefetcher implements ExchangePrefetcher {
         for (int index = 0; index < requestCount; index++) {
             sum += (int) requests[index].promotionNanos + (requests[index].heapChild == null ? 0 : 1);
         }
-        for (int index = 0; index < podCount; index++) {
-            sum += authority.isOwnedElsewhere(pods[index].shard) ? 1 : 0;
-        }
+
         prefetcher.consumeValue(sum);
     }
 

@@ -1,6 +1,7 @@
 package io.ltq.cluster.membership.view;
 
 import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
+import static io.ltq.fetch.SendAuthority.SHARD_COUNT;
 
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.PermitCalculation.Result;
@@ -34,6 +35,12 @@ public final class PermitTable {
     private final boolean exclusive;
 
     private final ShardAllocator currentAllocator;
+    /**
+     * A bit for each shard that is known to be this node's. It is read for every request, and unlike the allocator's table it
+     * stays in the processor's cache. A race may lose a bit, which is then set again.
+     */
+    private final int[] ownShardBits = new int[SHARD_COUNT / Integer.SIZE];
+
     private final ShardCache<Result> permits = new ShardCache<>();
 
     /** {@code previous} is this node's last table of the same cluster; {@code nowNanos} is after it read the view. */
@@ -80,8 +87,7 @@ public final class PermitTable {
             return PermitGrant.NONE;
         }
         if (exclusive) {
-            Registration owner = currentAllocator.findOwner(shard);
-            return owner != null && owner.id() == self.id()
+            return isOwnShard(shard, self)
                     ? PermitGrant.of(POD_PERMIT_COUNT, self.maxInTransitCount())
                     : PermitGrant.NONE;
         }
@@ -111,5 +117,18 @@ public final class PermitTable {
             Release release = releaseTimes.findRelease(layout, registration);
             return release == null || release.isComplete(nowNanos) ? null : sender;
         });
+    }
+
+    private boolean isOwnShard(int shard, Registration ownRegistration) {
+        int bit = 1 << (shard % Integer.SIZE);
+        if ((ownShardBits[shard / Integer.SIZE] & bit) != 0) {
+            return true;
+        }
+        Registration owner = currentAllocator.findOwner(shard);
+        boolean isOwn = owner != null && owner.id() == ownRegistration.id();
+        if (isOwn) {
+            ownShardBits[shard / Integer.SIZE] |= bit;
+        }
+        return isOwn;
     }
 }
