@@ -102,3 +102,7 @@ delayed node, which returns. An additional heartbeat beside each slow renewal wo
 ## A body lost in a route change
 After unrelated changes of timing, route changes with seeds 19 and 24 listed working pods as `timeout`. The heads of their HTTP/1.1 responses had arrived just before the loss, and a keepalive probe
 succeeded before the server repeated the body. The node kept its lease, so it saw no outage of its own. A response that has begun is now also requested again if TCP has meanwhile given up on another connection to its origin.
+
+A later change of timing gave the same result in 2 of 199 seeds, where that origin had no other connection that failed. A failed connection to any origin
+now counts, which fixed the seed that was repeated. If no connection of the event loop fails, such a body is still listed as `timeout`. Repeating every begun response once would
+close that gap, but double the timeout of each pod that stalls in mid-body, and was not tried.

@@ -16,9 +16,6 @@ final class OriginEvidence extends Evidence {
     /** When the newest request that has had a response other than 504 was sent, or -1. */
     long latestServedSentNanos = -1;
 
-    /** When TCP last gave up on a connection, or -1. */
-    long lastPathFailureNanos = -1;
-
     private final CongestionDetector loopCongestion;
     private long respondingUntilNanos;
     private long congestedUntilNanos;
@@ -43,7 +40,6 @@ final class OriginEvidence extends Evidence {
 
     /** Records that TCP gave up on a connection. Returns whether the path is congested rather than broken: the origin still sends. */
     boolean recordPathFailure(long nowNanos) {
-        lastPathFailureNanos = nowNanos;
         boolean congested = nowNanos - getLastReceiptNanos() < SILENCE_NANOS / 2;
         if (congested) {
             congestedUntilNanos = nowNanos + GRACE_NANOS;

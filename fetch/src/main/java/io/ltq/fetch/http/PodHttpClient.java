@@ -87,6 +87,8 @@ public final class PodHttpClient implements AutoCloseable {
     int connectingPoolCount;
     /** When this process may last have been cut off from the network, or -1. */
     long lastOwnOutageNanos = -1;
+    /** When TCP last gave up on a connection to any origin, or -1. */
+    long lastPathFailureNanos = -1;
 
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(

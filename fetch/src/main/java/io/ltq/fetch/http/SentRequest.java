@@ -86,10 +86,9 @@ abstract class SentRequest implements Exchange.Handle {
     @Override
     public final boolean mayHaveLostResponse() {
         long deliveredUntilNanos = connection.getEvidence().getDeliveredUntilNanos(this);
-        // A pod that has begun its response is not stalled, so a failure of the origin's path explains the missing
-        // rest.
+        // A pod that has begun its response is not stalled, so a failure of any path may explain the missing rest.
         return deliveredUntilNanos < connection.client.lastOwnOutageNanos
-                || (hasHead() && deliveredUntilNanos < connection.pool.evidence.lastPathFailureNanos);
+                || (hasHead() && deliveredUntilNanos < connection.client.lastPathFailureNanos);
     }
 
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */
