@@ -49,6 +49,23 @@ A prefetch is a request with the lowest priority, whose result waits in the deco
 the decorator simply requests it again, and the owner joins both. That needs no message to change a priority. Link hints are
 off for such queries, since an owner that follows one would request documents that the executor has.
 
+## Visits
+
+`ltq bench --query feed --rule demand` at one visit a second, on 20,000 pods with `dated-containers`. Three nodes, the simulator and the
+generator shared three cores, of which other work took two. These are the times until a page is shown, in one run of 50 s.
+
+| Query | Count | Median / p99, s | Floor | Pod requests, median |
+| --- | --- | --- | --- | --- |
+| Cold page | 27 | 1.66 / 2.27 | 1.46 / 2.53 | 208 |
+| With `prefetch` | 28 | 1.13 / 1.93 | 0.77 / 1.01 | 263 |
+| Next page | 55 | 0.67 / 0.97 | 0.39 / 0.71 | 21 |
+| Own post | 50 | 0.60 / 2.92 | 0.45 / 2.73 | 2 |
+| `previous` without reuse | 51 | 1.09 / 2.19 | 0.60 / 0.65 | 155 |
+
+An earlier run on a busier machine had medians of 1.85, 1.71, 0.94, 0.75 and 1.51 s. The prefetched page misses its target of 1.0 s, and no
+run on idle cores has shown how much of that is the machine. One cause of the last row's gap is by design: only the read documents of
+`previous` are prefetched, so a dead pod's document is requested when it is reached, and becomes a straggler 0.6 s after that.
+
 ## Batch queries
 
 Admission already had a background class for one user's burst. A job with many users' tokens escaped it: in the admission
