@@ -32,7 +32,7 @@ import picocli.CommandLine;
  * last two were waiting for one document.
  */
 @ParameterizedClass
-@ValueSource(strings = {"f72c94a", "6a36ad67"})
+@ValueSource(strings = {"f72c94a", "6a36ad67", "b095ab57"})
 class ReleasedDataTest {
     private static final String OPERATOR_TOKEN = "operator-token-of-the-released-data-test";
 
