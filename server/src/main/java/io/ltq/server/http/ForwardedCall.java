@@ -8,12 +8,12 @@ import io.ltq.cluster.membership.Membership;
 import io.ltq.server.directory.QueryReleasedException;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * One attempt to relay a call to another node. A paused or partitioned node closes no connection, so a periodic check
@@ -29,6 +29,7 @@ final class ForwardedCall {
     private final Membership membership;
     private final Promise<Void> completion = Promise.promise();
     private long readDeadlineNanos;
+    private long timerId;
     private boolean mayHaveEffect;
     private boolean relaying;
     private boolean paused;
@@ -41,8 +42,7 @@ final class ForwardedCall {
     }
 
     Future<Void> relayResponse(Future<HttpClientRequest> connecting) {
-        Vertx vertx = call.getContext().owner();
-        long timerId = vertx.setPeriodic(ClusterTimes.TICK_INTERVAL.toMillis(), unused -> checkLiveness());
+        scheduleLivenessCheck();
         call.addCloseListener(() -> failAttempt("was still responding when the client disconnected"));
         connecting.onFailure(failure -> failAttempt("cannot be reached")).onSuccess(request -> {
             request.exceptionHandler(failure -> failAttempt("closed the connection"));
@@ -57,7 +57,7 @@ final class ForwardedCall {
             }
             completion.future().onFailure(failure -> request.reset());
         });
-        return completion.future().andThen(result -> vertx.cancelTimer(timerId));
+        return completion.future().andThen(result -> call.getContext().owner().cancelTimer(timerId));
     }
 
     private void relayBody(HttpClientResponse upstream) {
@@ -105,12 +105,22 @@ final class ForwardedCall {
         readDeadlineNanos = System.nanoTime() + ClusterTimes.SILENCE_TIMEOUT.toNanos();
     }
 
+    /** Once the response is being relayed, no check can fail before the read deadline. */
+    private void scheduleLivenessCheck() {
+        long delayMillis = Math.max(
+                ClusterTimes.TICK_INTERVAL.toMillis(),
+                relaying ? TimeUnit.NANOSECONDS.toMillis(readDeadlineNanos - System.nanoTime()) + 1 : 0);
+        timerId = call.getContext().owner().setTimer(delayMillis, unused -> checkLiveness());
+    }
+
     private void checkLiveness() {
         long overdueNanos = System.nanoTime() - readDeadlineNanos;
         if (!relaying && !membership.getMembers().contains(member)) {
             failAttempt("has left the cluster");
         } else if (overdueNanos > (paused ? ResponsePump.WRITE_TIMEOUT.toNanos() : 0)) {
             failAttempt("does not respond");
+        } else {
+            scheduleLivenessCheck();
         }
     }
 
