@@ -112,19 +112,27 @@ final class TokenVerifier {
 
     private CompletableFuture<Claims> verifyToken(String token, TrustedIssuers issuers, Consumer<Claims> claimCheck) {
         SignedClaims cached = signedTokens.getIfPresent(token);
-        CompletableFuture<Claims> parsed = cached != null
-                ? CompletableFuture.completedFuture(cached.claims())
-                : CompletableFuture.supplyAsync(() -> Jwts.parseJwt(token, "the token", this::readClaims), workers);
-        return parsed.thenCompose(claims -> {
-            claimCheck.accept(claims);
-            RefreshingValue<SigningKeys> keys = issuers.isListed(claims.issuer())
-                    ? issuerKeys.getListedKeys(claims.issuer())
-                    : issuerKeys.getUnlistedKeys(claims.issuer());
-            return keys.getValue()
-                    .thenCompose(known -> cached != null && cached.keys().refersTo(known)
-                            ? CompletableFuture.completedFuture(claims)
-                            : checkSignature(token, claims, known, keys));
-        });
+        Executor executor = cached != null ? Runnable::run : workers;
+        return CompletableFuture.completedFuture(token)
+                .thenComposeAsync(
+                        unused -> {
+                            Claims claims = cached != null
+                                    ? cached.claims()
+                                    : Jwts.parseJwt(token, "the token", this::readClaims);
+                            claimCheck.accept(claims);
+                            RefreshingValue<SigningKeys> keys = issuers.isListed(claims.issuer())
+                                    ? issuerKeys.getListedKeys(claims.issuer())
+                                    : issuerKeys.getUnlistedKeys(claims.issuer());
+                            CompletableFuture<SigningKeys> currentKeys = keys.getValue();
+                            // The worker that has parsed the token also checks its signature, unless it would have to
+                            // wait for the keys.
+                            Executor verifier = cached == null && currentKeys.isDone() ? Runnable::run : workers;
+                            return currentKeys.thenCompose(
+                                    known -> cached != null && cached.keys().refersTo(known)
+                                            ? CompletableFuture.completedFuture(claims)
+                                            : checkSignature(token, claims, known, keys, verifier));
+                        },
+                        executor);
     }
 
     /**
@@ -218,8 +226,8 @@ final class TokenVerifier {
     }
 
     private CompletableFuture<Claims> checkSignature(
-            String token, Claims claims, SigningKeys knownKeys, RefreshingValue<SigningKeys> keys) {
-        return CompletableFuture.supplyAsync(() -> hasValidSignature(token, knownKeys), workers)
+            String token, Claims claims, SigningKeys knownKeys, RefreshingValue<SigningKeys> keys, Executor verifier) {
+        return CompletableFuture.supplyAsync(() -> hasValidSignature(token, knownKeys), verifier)
                 .thenCompose(isValid -> isValid
                         ? CompletableFuture.completedFuture(knownKeys)
                         : keys.refreshValueFor(
