@@ -4,6 +4,7 @@ import io.ltq.engine.evaluation.syntax.LocalVariables;
 import io.ltq.engine.evaluation.syntax.PatternFormatter;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.QueryPatterns;
+import io.ltq.engine.traversal.Traversal;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import java.util.BitSet;
@@ -29,19 +30,25 @@ final class MissingRowHints {
     private final PreparedQuery query;
     private final Query syntax;
     private final QueryPatterns patterns;
+    private final Traversal traversal;
     private final DocumentTable documents;
 
-    /** All of {@code documents} must be settled. */
-    MissingRowHints(PreparedQuery query, DocumentTable documents) {
+    /** All documents of {@code traversal} must be settled. */
+    MissingRowHints(PreparedQuery query, Traversal traversal) {
         this.query = query;
-        this.documents = documents;
+        this.traversal = traversal;
+        documents = traversal.getDocuments();
         syntax = query.getPlan().getSyntax();
         patterns = query.getRule().patterns();
     }
 
     List<String> listHints(int rowCount) {
         List<String> hints = Stream.of(
-                        explainConstantGraph(), explainAssignedGraph(), explainRedirect(), explainUnreachedPattern())
+                        explainConstantGraph(),
+                        explainAssignedGraph(),
+                        explainRedirect(),
+                        explainUnreachedPattern(),
+                        explainUnfollowedLink())
                 .flatMap(Optional::stream)
                 .toList();
         return hints.isEmpty() && rowCount == 0 ? explainFragment().stream().toList() : hints;
@@ -100,6 +107,16 @@ final class MissingRowHints {
                 .findFirst()
                 .map(name -> "GRAPH " + LocalVariables.toWrittenTerm(name)
                         + " matches nothing for an IRI with a fragment. " + GRAPH_NAMING);
+    }
+
+    private Optional<String> explainUnfollowedLink() {
+        return traversal
+                .findUnfollowedLink()
+                .map(link -> "The link "
+                        + PatternFormatter.formatPattern(new TriplePath(link.triple()), syntax.getPrefixMapping())
+                        + " in <" + link.documentUrl()
+                        + "> was not followed, because the rule looks for a term's links only in "
+                        + "its own documents and in one that links to it. Use the rule match.");
     }
 
     /** The other hints cover the patterns in a constant or an assigned graph. */

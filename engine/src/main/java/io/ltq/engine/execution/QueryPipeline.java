@@ -304,7 +304,7 @@ final class QueryPipeline {
         int rowCount = context.state().getRows().getSize();
         List<String> hints = mayLackLinks
                 ? List.of(OUTDATED_LOG_HINT)
-                : new MissingRowHints(context.query(), documents).listHints(rowCount);
+                : new MissingRowHints(context.query(), traversal).listHints(rowCount);
         QueryEvent.End end = new QueryEvent.End(
                 isComplete ? Completeness.COMPLETE : Completeness.PARTIAL,
                 rowCount,

@@ -306,6 +306,11 @@ public final class Traversal {
         return required.isSettled() && feed.isEmpty() ? required.getIndexes() : null;
     }
 
+    /** See {@link LinkExtractor#findUnfollowedLink}. */
+    public Optional<LinkExtractor.UnfollowedLink> findUnfollowedLink() {
+        return extractor.findUnfollowedLink();
+    }
+
     public DocumentTable getDocuments() {
         return documents;
     }

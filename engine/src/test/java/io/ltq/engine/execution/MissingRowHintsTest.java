@@ -69,6 +69,24 @@ class MissingRowHintsTest {
     }
 
     @Test
+    void namesALinkThatOnlyALaterPageStates() {
+        SimulatedWeb web = simulation.getWeb();
+        web.putTurtle("first", "<first#all> :member <author> . <first> :next <second> ; :size 1 .");
+        web.putTurtle("second", "<first#all> :member <author>, <late> . <second> :size 1 .");
+        String clauses = "{ <first> :next/:size [] . <first#all> :member ?member %s }";
+
+        QueryEvent.End end = runUnderBothRules(clauses.formatted(". ?member :name ?name"));
+
+        assertThat(end.hints())
+                .singleElement()
+                .asString()
+                .contains(SimulatedWeb.ORIGIN + "late>", "in <" + SimulatedWeb.ORIGIN + "second>", "match");
+        assertThat(runUnderBothRules(clauses.formatted("")).hints())
+                .as("members are not fetched")
+                .isEmpty();
+    }
+
+    @Test
     void pathRuleReadsGraphsOfRedirectedMembers() {
         QueryEvent.End end =
                 Simulation.getEnd(simulation.runQuery(Simulation.createRequest("SELECT * { GRAPH ?g { ?s a :Note } }")

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public final class DemandExtractor implements LinkExtractor {
     }
 
     /** The leader query needs no triple that the query itself does not select. */
+    @Override
+    public Optional<UnfollowedLink> findUnfollowedLink() {
+        return walk.findUnfollowedLink();
+    }
+
     @Override
     public List<TripleSelector> getSelectors() {
         List<TripleSelector> selectors = new ArrayList<>(walk.getSelectors());

@@ -149,6 +149,12 @@ public final class DocumentTable {
                 : dictionary.removeFragment(term);
     }
 
+    /** Returns whether {@code term} has a URL in the scope, and that has no document. */
+    boolean isUnreached(int term) {
+        int urlTerm = findUrlTerm(term);
+        return urlTerm != TermDictionary.NONE && isInScope(urlTerm) && findDocument(urlTerm) == null;
+    }
+
     private boolean isInScope(int urlTerm) {
         return isScopeUnrestricted
                 || scope.containsUrl(

@@ -91,6 +91,10 @@ final class EdgeIndex {
                 : new TripleSelector(source, predicate, NONE);
     }
 
+    int toForwardSymbol(int predicate) {
+        return PathAutomaton.toSymbol(predicateIndexesByTerm.get(predicate), false);
+    }
+
     /** Returns NONE for the symbols of the predicates that the automaton does not name. */
     int getPredicate(int symbol) {
         return predicateTerms[PathAutomaton.getPredicateIndex(symbol)];

@@ -6,6 +6,8 @@ import io.ltq.engine.reachability.LinkRule;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.PatternRule;
 import java.util.List;
+import java.util.Optional;
+import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * it has no work, the table is closed under the rule. Confined to the query's thread.
  */
 public interface LinkExtractor {
+    /** A triple of the document at {@code documentUrl} whose object was not fetched. */
+    record UnfollowedLink(Triple triple, String documentUrl) {}
+
     /** Creates the extractor for {@code rule}. The seeds' documents must be in {@code documents}, without outcomes. */
     static LinkExtractor create(LinkRule rule, TermDictionary dictionary, DocumentTable documents) {
         return rule instanceof PathAutomaton automaton
@@ -35,6 +40,11 @@ public interface LinkExtractor {
     /** Returns links of the unread {@code document} that the rule is certain to follow, or null if it knows of none. */
     default @Nullable OutgoingLinks findCertainLinks(Document document) {
         return null;
+    }
+
+    /** Returns a link that the rule would follow, if it stood in a document where the rule looks for it. */
+    default Optional<UnfollowedLink> findUnfollowedLink() {
+        return Optional.empty();
     }
 
     boolean hasWork();

@@ -15,8 +15,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import org.apache.jena.graph.Triple;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +159,32 @@ final class PathLinkExtractor implements LinkExtractor {
     }
 
     @Override
+    public Optional<UnfollowedLink> findUnfollowedLink() {
+        BitSet visitedTerms = new BitSet();
+        Arrays.stream(visitedTermsByState).forEach(visitedTerms::or);
+        for (int index = 0; index < documents.getSize() && !hasWork(); index++) {
+            Document document = documents.getDocument(index);
+            if (document.isDeferred() || !document.hasTriples()) {
+                continue;
+            }
+            int[] triples = document.getContent();
+            for (int offset = document.getTriplesStart(); offset < document.getTriplesEnd(); offset += 3) {
+                if (visitedTerms.get(triples[offset])
+                        && isUnexpandedStep(document, triples[offset], triples[offset + 1])
+                        && documents.isUnreached(triples[offset + 2])) {
+                    return Optional.of(new UnfollowedLink(
+                            Triple.create(
+                                    dictionary.decodeNode(triples[offset]),
+                                    dictionary.decodeNode(triples[offset + 1]),
+                                    dictionary.decodeNode(triples[offset + 2])),
+                            dictionary.decodeNode(document.getUrlTerm()).getURI()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
     public boolean hasWork() {
         return !expansions.isEmpty();
     }
@@ -195,6 +223,20 @@ final class PathLinkExtractor implements LinkExtractor {
                 + visitedTermBytes
                 + (long) EXPANSION_KEY_BYTES * (expansionKeys.size() + profileExpansionKeys.size())
                 + (long) EXPANSION_BYTES * expansions.size();
+    }
+
+    /** Returns whether the walk takes {@code predicate} from {@code subject}, but has not looked for it in {@code document}. */
+    private boolean isUnexpandedStep(Document document, int subject, int predicate) {
+        int symbol = edgeIndex.toForwardSymbol(predicate);
+        for (int state = 0; state < visitedTermsByState.length; state++) {
+            if (visitedTermsByState[state].get(subject)
+                    && !expansionKeys.contains(toExpansionKey(document, subject, state))
+                    && automaton.getTransitions(state).stream()
+                            .anyMatch(transition -> transition.symbols().get(symbol))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns false for a redirect's target and for an extended profile. */
