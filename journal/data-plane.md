@@ -23,7 +23,7 @@ A dependent load took 15 ns within the core's 1 MB cache, and 160-290 ns anywher
 | A pod's background queue linked through its requests; prefetching before writes; local results stay on their loop | 16.6 | 15.6 | 8.7 / 8.9 | Yes |
 | The three rows above, with paced loops, two network loops instead of three, and batched handoffs | 15.5 | 13.2 | 7.2 / 6.1 | Yes |
 | Hashing a named origin once | 15.3 | 15.1 | 6.9 / 7.0 | Yes, without evidence |
-| A query's background pauses end on a shared tick | 13.3 | 13.5 | 5.9 / 6.1 | Yes: the query loops switch 14 instead of 19 times per 1,000 documents, the peer loop 7 instead of 9 |
+| A query's background pauses end on a shared tick | 13.3 | 13.5 | 5.9 / 6.1 | No (reverted after 9280956b). The query loops switched 14 instead of 19 times per 1,000 documents, but it saved no CPU time and made more batches than `BatchingTest` allows |
 
 The fifth row also moves the location of local requests from the query loops to the peer loop. These were not measured alone: keeping a cached document's triples across revalidations, a bitmap of the node's shards, prefetching
 confirmed requests, and one reused output buffer per peer. Each replaced 0.5-1.6% of a profile.

@@ -63,9 +63,8 @@ final class BatchPacer {
                 && !traversal.isBackgroundPaused()
                 && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS
                 && traversal.hasFinishedBackgroundBatch()) {
-            long delayNanos = computeDelay(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
-            // Rounded like a tick, so that it shares a wake-up too.
-            backgroundDueAtNanos = (timings.getNowNanos() + delayNanos) & -Long.highestOneBit(1 + delayNanos / 2);
+            backgroundDueAtNanos =
+                    timings.getNowNanos() + computeDelay(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
             traversal.setBackgroundPaused(true);
         }
         if (traversal.isBackgroundPaused()) {
