@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class TermBatch implements TermSink {
     private static final int MAX_PENDING_TERMS = 128;
     private static final int MAX_PENDING_BYTES = 8192;
+    private static final int RECENT_STEM_COUNT = 64;
 
     private final TermDictionary dictionary;
     private final PredicateFilter filter;
@@ -16,6 +17,10 @@ final class TermBatch implements TermSink {
     private final int[] pendingEnds = new int[MAX_PENDING_TERMS];
     private final int[] pendingStemLengths = new int[MAX_PENDING_TERMS];
     private final int[] pendingHashes = new int[MAX_PENDING_TERMS];
+
+    // The slot of a recent stem is cached already, and a further fragment of it has a slot of its own.
+    private final int[] recentStemHashes = new int[RECENT_STEM_COUNT];
+    private final int[] prefetchedHashes = new int[MAX_PENDING_TERMS];
     /** The id of placeholder {@code ~index}, for the terms that are no longer pending. */
     private final IntArrayList ids = new IntArrayList();
 
@@ -73,9 +78,15 @@ final class TermBatch implements TermSink {
         byte[] bytes = pendingBytes.getArray();
         for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
             pendingStemLengths[index] = TermDictionary.measureStem(bytes, start, pendingEnds[index] - start);
-            pendingHashes[index] = ByteStringTable.hashBytes(bytes, start, pendingStemLengths[index]);
+            int stemHash = ByteStringTable.hashBytes(bytes, start, pendingStemLengths[index]);
+            pendingHashes[index] = stemHash;
+            int recentIndex = stemHash & (RECENT_STEM_COUNT - 1);
+            prefetchedHashes[index] = recentStemHashes[recentIndex] == stemHash
+                    ? ByteStringTable.hashBytes(bytes, start, pendingEnds[index] - start)
+                    : stemHash;
+            recentStemHashes[recentIndex] = stemHash;
         }
-        table.prefetchEntries(pendingHashes, pendingCount);
+        table.prefetchEntries(prefetchedHashes, pendingCount);
         for (int index = 0, start = 0; index < pendingCount; start = pendingEnds[index++]) {
             ids.add(table.internWithStem(
                     pendingHashes[index], bytes, start, pendingStemLengths[index], pendingEnds[index] - start));
