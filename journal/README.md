@@ -28,6 +28,7 @@ are less strict than they once were.
 - [Probe order: adaptive or fixed](probe-order.md)
 - [Query shapes that the homepage does not have](query-shapes.md)
 - [The executor's cost per document](executor-cost.md)
+- [Documents that join with nothing](deferred-documents.md)
 - [The order of slices](slice-order.md)
 - [Small requests that denote much work](request-expansion.md)
 

@@ -74,7 +74,8 @@ responses and requests move together, every 1/24 of the query's age and at least
 More slices cost CPU: 5.0-5.6 against 4.4-5.2 µs per document in `InterleavedHomepagesBenchmark`, side by side on a busy machine. A query with only foreground requests is now batched only by its load.
 
 Prefetching the hash slot of a new link's URL, while the link is interned, gained nothing: 4.68, 4.46 and 4.78 µs against 4.48, 4.48 and 3.94 without, on a machine of its own. Loading is a third of the
-executor's time, spread over a dozen cache misses of which none exceeds 5%. A real gain would have to avoid interning and joining background documents until a row needs them.
+executor's time, spread over a dozen cache misses of which none exceeds 5%. A real gain would have to avoid interning and joining background documents until a row needs them,
+which [was built later](deferred-documents.md).
 
 ## Fewer slices, no object per URL, shared guards
 Under `demand`, the link queries took 32% of the executor's time, held links 6.5% and compiling 10%, and nearly every response started a slice with cold caches.

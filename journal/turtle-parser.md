@@ -51,3 +51,5 @@ names and one encoding of the URL instead of two, `ProjectionBenchmark` went fro
 
 150,000 mutated documents showed two differences from Jena, both in IRI resolution. Jena keeps `/.` before a path that starts with `//`, against RFC 3986. This parser keeps the dot
 segments of a path without a leading slash, as under a `urn:` base, where RFC 3986 removes them.
+
+Scanning IRIs, names and indentation by words, and a flat predicate cache, are measured in [deferred-documents.md](deferred-documents.md).
