@@ -144,5 +144,8 @@ are less strict than they once were.
 - [The simulator's server](simulator-server.md)
 - [Scoring and auditing the demand rule](demand-scoring.md)
 - [Explaining a late query](tail-diagnosis.md)
+- [Sampling where a machine's time goes](machine-sampling.md)
+- [Measuring and verifying visits](visit-load.md)
+- [Scoring a fault against a paired run](paired-faults.md)
 - [The cost of each interface](interface-timings.md)
 - [Making the comparison with Comunica fair](comunica-comparison.md)

@@ -1,0 +1,61 @@
+# Measuring and verifying visits
+
+## Problem
+Reuse is the one exception to the freshness rule, and its queries depend on each other. The verifier checked each query alone, the simulator could not
+change on request, and the score had no measure of `settled`.
+
+## Posts
+The simulator is a pure function of document, viewer and time, which lets the verifier regenerate any body.
+
+| Option | Verdict |
+| --- | --- |
+| A schedule of posts that follows from the seed | Stays pure, but a visit posts when its previous query has ended, which no schedule knows |
+| The simulator stores each post with its time, and the record holds that list | Chosen. Given the list, the world is again a function of time |
+
+The verifier tried bodies at instants a second apart, because `live-edits` changes them once a second. Two posts can be closer, so it now also tries each post's time.
+
+## Chains
+A reused entry is checked twice. Alone, its body must be one that the viewer could get at `fetchedAt`, within `reuseSeconds`. That does not suffice for a denial:
+under `live-edits` access is revoked in every second revision, so nearly any `fetchedAt` has a cause, and an engine could prolong a denial unnoticed. So each reused
+entry must also equal the entry in the previous query's manifest. A visit is therefore sampled whole or not at all.
+
+## The returning user
+Running a real query first and prefetching its manifest would leave that viewer's public documents in the caches. The list comes from the world's model
+of an hour ago instead, when other pods were failing. It therefore lacks the containers behind about 6% of the profiles.
+
+The median requests of cold and prefetched pages differed by a third (305 and 200) in a run whose engine ignored `prefetch`, because feeds differ fourfold in
+size and few are sampled. The bound compares requests per demanded URL, which gave 0.98 to 1.02 in five later runs.
+
+Two defects of the load showed as slow queries. The list was empty if the user's own pod had been failing an hour ago. And 2 new posts of about 270 never appeared,
+because their pod had begun to fail during the visit; such a visit now ends.
+
+## A wrong guess
+Prefetched pages settled after 1.5 s against a bound of 1.0 s. The missing containers seemed to explain that, as they need three rounds of requests. But the union of three
+earlier lists still took 1.28 s. A floor for `settled` then showed that the pods allow much less:
+
+| 4,000 queries in the model | Median | p99 |
+| --- | --- | --- |
+| Cold | 1.46 s | 2.14 s |
+| The list of an hour ago | 0.75 s | 1.13 s |
+| The union of three such lists | 0.60 s | 0.78 s |
+
+A refresh took 1.20 s, twice `settleMs`, which led to a cause in the engine: the age of a request counted from when the rule reached its document, although its prefetch had long been open.
+The report now has the floor beside each time.
+
+## Measurements
+Three nodes, the simulator and the generator shared three cores, with the first-tier compiler only, and 20,000 pods. That is far from a deployment, and with
+14 to 107 queries a row, p99 is the slowest one. Times are seconds, as median / p99.
+
+| Engine and load | Cold | Prefetched | Next page | Own post | Refresh |
+| --- | --- | --- | --- | --- | --- |
+| First version, 1.5 visits/s, `live-edits` | 1.74 / 2.94 | 1.52 / 2.07 | 0.77 / 1.79 | 0.64 / 1.58 | 1.30 / 2.48 |
+| da49ebde, 1/s | 1.79 / 2.87 | 1.36 / 2.33 | 0.84 / 2.41 | 0.64 / 2.44 | 1.20 / 3.19 |
+| 1876f6f7, which counts from the prefetch and compares dates as bytes; 1/s, `live-edits` | 1.58 / 2.58 | 1.09 / 1.67 | 0.54 / 0.95 | 0.55 / 1.31 | 1.05 / 2.41 |
+| The floors of that run | 1.45 / 2.17 | 0.74 / 1.10 | 0.39 / 0.86 | 0.46 / 1.20 | 0.60 / 1.00 |
+| 1876f6f7, 0.7/s beside 16 batch queries/s, of which 6 were accepted | 1.90 / 3.33 | 1.88 / 2.85 | 1.46 / 2.80 | 1.04 / 2.16 | 2.04 / 3.12 |
+
+Each row is one run. In the third, the median requests were 194, 196, 20, 2 and 150, and 34 of 38 cold pages had 18 of their rows when they settled (96-98% in the first two).
+It misses that bound and the prefetched page's median. Beside the batch queries, no interactive one was refused, but every bound on time was missed.
+
+On the first version, with the optimizing compiler and a flight recording, those cores were saturated at 1.5 visits a second, and p99 rose to 7-12 s. That recording put 44% of the query threads'
+time in the filter on `dc:modified`, mostly to parse each date again, and 31% in the top-k scheduler. All records verified, one of them against the pods' request log.
