@@ -109,8 +109,11 @@ public interface Exchange {
      */
     void onUnread(long silenceNanos);
 
-    /** Reports, before {@link #onArrivalBounded}, that a proxy may have queued the request for a stalled backend. */
-    void onUnanswered();
+    /**
+     * Reports, before {@link #onArrivalBounded}, that a proxy may have queued the request for a stalled backend. Returns
+     * whether its permit is to be held until the origin answers.
+     */
+    boolean onUnanswered();
 
     /** Is called in each review after {@link #onUnanswered}, while the origin has answered nothing for {@code silenceNanos}. */
     void onBackendSilence(long silenceNanos);

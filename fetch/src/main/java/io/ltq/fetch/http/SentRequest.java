@@ -121,11 +121,11 @@ abstract class SentRequest implements Exchange.Handle {
         if (held
                 || arrivalBounded
                 || connection.pool.evidence.latestServedSentNanos >= sentNanos + SendAuthority.FORWARDING_BOUND_NANOS
-                || connection.client.resources.isDirectOrigin(connection.pool.rules.origin())) {
+                || connection.client.resources.isDirectOrigin(connection.pool.rules.origin())
+                || !exchange.onUnanswered()) {
             return false;
         }
         held = true;
-        exchange.onUnanswered();
         connection.client.getUnansweredRequests(connection.pool.rules).addRequest(this);
         return true;
     }

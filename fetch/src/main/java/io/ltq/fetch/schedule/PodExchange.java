@@ -162,9 +162,14 @@ final class PodExchange implements Exchange {
         handlers.stragglers().recordUnreadRequest(this, silenceNanos);
     }
 
+    /** All pods of unknown storage root share their origin's permits, which one hung pod must not keep from the others. */
     @Override
-    public void onUnanswered() {
+    public boolean onUnanswered() {
+        if (StorageDiscovery.isUndiscovered(request)) {
+            return false;
+        }
         handlers.gate().recordUnanswered(this);
+        return true;
     }
 
     @Override
