@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.ltq.engine.rdf.Prefetcher;
@@ -51,8 +52,10 @@ final class ResultOutbox {
 
     private void flushBatches() {
         isFlushScheduled = false;
-        batchesByLoop.forEach(this::passBatch);
-        batchesByLoop.clear();
+        while (!batchesByLoop.isEmpty()) {
+            EventExecutor listenerLoop = batchesByLoop.keySet().iterator().next();
+            passBatch(listenerLoop, requireNonNull(batchesByLoop.remove(listenerLoop)));
+        }
     }
 
     private void passBatch(EventExecutor listenerLoop, Batch batch) {

@@ -65,16 +65,20 @@ final class BatchDispatcher {
         for (int index = 0; index < requestCount; index++) {
             owners[index] = membership.getOwner(batch.shards.getInt(index));
         }
-        for (int index = 0; index < requestCount; index++) {
-            int slot = batch.slots.getInt(index);
-            addRequest(owners[index], slot, batch.session.getRequests().getPriority(slot));
+        try {
+            for (int index = 0; index < requestCount; index++) {
+                int slot = batch.slots.getInt(index);
+                addRequest(owners[index], slot, batch.session.getRequests().getPriority(slot));
+            }
+            unsentGroups.forEach(group -> sendGroup(group, batch.session));
+        } finally {
+            // Slots that remained would be sent as those of the next session.
+            for (Group group : unsentGroups) {
+                group.slots.clear();
+                group.priority = FetchPriority.BULK;
+            }
+            unsentGroups.clear();
         }
-        for (Group group : unsentGroups) {
-            sendGroup(group, batch.session);
-            group.slots.clear();
-            group.priority = FetchPriority.BULK;
-        }
-        unsentGroups.clear();
         // Each view has instances of its own.
         if (groupsByOwner.size() > 2 * membership.getMembers().size()) {
             groupsByOwner.clear();

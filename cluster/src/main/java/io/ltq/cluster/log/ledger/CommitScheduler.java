@@ -8,6 +8,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts the group commits of all ledgers of one node together. A commit costs about 35 thread switches on four nodes,
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * of smaller powers of two, so a tick shortly after those finds rows that have hardly waited.
  */
 final class CommitScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitScheduler.class);
+
     private static final int BURST_SIZE = 4;
 
     /** A tick is offset by this fraction of its period, in which the queries' slices run. */
@@ -60,7 +64,14 @@ final class CommitScheduler {
     }
 
     private void runCommits() {
-        takeCommits().forEach(Runnable::run);
+        for (Runnable commit : takeCommits()) {
+            try {
+                commit.run();
+            } catch (RuntimeException e) {
+                // The other ledgers would otherwise wait for their commits forever.
+                LOG.error("The commit of a ledger failed", e);
+            }
+        }
     }
 
     private synchronized List<Runnable> takeCommits() {
