@@ -130,6 +130,11 @@ abstract class SentRequest implements Exchange.Handle {
         return true;
     }
 
+    /** Returns whether this process may have been cut off since the write, so that a response may have been lost. */
+    boolean precedesOutage() {
+        return sentNanos <= connection.client.lastOwnOutageNanos;
+    }
+
     /** A backend that has just resumed reads its connections in any order. */
     void releaseHold() {
         held = false;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A proxy answers a PING or a {@link ReadProbe} itself, so only a response shows that the backend reads.
  *
  * <p>Invariant: each keeps its permit until the origin has answered it or a later request, or for the longest assumed pause of a
- * server. The newest stays open, so that a backend that resumes gives that evidence without another permit. See
+ * server. An outage of this process's own network explains the silence too, and ends the wait. The newest stays open, so that a backend that resumes gives that evidence without another permit. See
  * journal/bugs/stalled-backend-behind-proxy.md.
  *
  * <p>Times are on the running clock. Confined to the client's event loop.
@@ -45,7 +45,7 @@ final class UnansweredRequests {
 
     /** Returns whether any request still awaits evidence. */
     boolean reviewRequests(long nowNanos) {
-        releaseRequests(request -> nowNanos - request.sentNanos >= MAX_SERVER_PAUSE_NANOS);
+        releaseRequests(request -> nowNanos - request.sentNanos >= MAX_SERVER_PAUSE_NANOS || request.precedesOutage());
         requests.forEach(request -> request.exchange.onBackendSilence(nowNanos - request.sentNanos));
         return !requests.isEmpty();
     }
