@@ -50,6 +50,15 @@ Worst first. None of these changed in 0.3.0.
 | `PodSaturation` does not show saturation during a fault | Take the maximum only over the requests between the fault and the recovery | Short scenarios, in which a handover leaves only three permits |
 | Tests skip without namespaces, `/dev/net/tun`, libfaketime or the public data sets | Let `.ci/run` fail on any skip in the Surefire reports that a list does not name | None on a complete machine. CI installs libfaketime, but checks none of the others |
 
+## Changed since 0.3.0
+
+A model that did not write these changes reviewed them by reading.
+
+| Test | What it no longer checks | To restore |
+| --- | --- | --- |
+| `PromiseChecker` | A `deadline` below a document whose server was down for 7 s of the query; see [the bug](../bugs/slow-server-extends-deadline.md) | Nothing: such an outage no longer extends the deadline |
+| `SuspendedServerTest.retriesTheOnlyPodOfAnOriginAfterItsStall` | Recovery after ten unanswered requests at an origin that is not direct | Test its bound of two minutes on a simulated clock |
+
 ## Unexplained failures and gaps
 
 | Subject | State |

@@ -274,6 +274,19 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void opensSessionWithDeadlineThatWasExtendedBeforeItsFirstRequest() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+
+        session.updateDeadline(System.nanoTime() + 100 * MINUTE_NANOS);
+        sendRequest(session);
+
+        FetchContext context = ownerPods.takeRequest().context();
+        assertThat(context.deadlineNanos() - context.acceptedAtNanos())
+                .isBetween(95 * MINUTE_NANOS, 101 * MINUTE_NANOS);
+    }
+
+    @Test
     void cachesOnlyShareableDocumentsAndHonorsMaxAge() throws Exception {
         startNodes(null);
         ownerPods.requestHandler = request -> request.complete(createDocument(10, 0));

@@ -97,7 +97,8 @@ final class ClusterSimulation {
         if (!run.awaitRecovery()) {
             violations.add("no recovery within " + RECOVERY_TIMEOUT);
         }
-        violations.addAll(new PromiseChecker(run.world, run.podRecord, faults.outages).findViolations(run.queries));
+        violations.addAll(new PromiseChecker(run.world, run.podRecord, faults.outages, faults.engineFaultTimes)
+                .findViolations(run.queries));
         return new Result(seed, violations, faults.descriptions, run.countEvents(), run.cluster.network.hashTrace());
     }
 

@@ -1,5 +1,6 @@
 package io.ltq.system.simulation;
 
+import com.google.common.collect.Range;
 import io.ltq.api.Reason;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.SendAuthority;
@@ -35,6 +36,9 @@ final class FaultInjector {
 
     final List<String> descriptions = new ArrayList<>();
     final List<Outage> outages = new ArrayList<>();
+
+    /** When each fault of a host other than a pod server lasts, in nanoseconds. */
+    final List<Range<Long>> engineFaultTimes = new ArrayList<>();
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -247,6 +251,9 @@ final class FaultInjector {
     }
 
     private Duration recordFault(String description, Host host, Duration duration) {
+        if (cluster.servers.stream().noneMatch(server -> server.host.equals(host))) {
+            engineFaultTimes.add(Range.closed(simulation.getNanos(), simulation.getNanos() + duration.toNanos()));
+        }
         descriptions.add("at %d ms for %d ms: %s %s"
                 .formatted(
                         TimeUnit.NANOSECONDS.toMillis(simulation.getNanos()),

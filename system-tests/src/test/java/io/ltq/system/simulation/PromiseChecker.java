@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Ordering;
+import com.google.common.collect.Range;
 import io.ltq.api.Completeness;
 import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
@@ -13,7 +14,9 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.Reason;
 import io.ltq.fetch.SendAuthority;
+import io.ltq.system.simulation.os.SimulatedProcess;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,9 +37,12 @@ final class PromiseChecker {
     private final World world;
     private final PodRecord pods;
     private final List<FaultInjector.Outage> outages;
+    private final List<Range<Long>> engineFaultTimes;
     private final List<String> violations = new ArrayList<>();
 
-    PromiseChecker(World world, PodRecord pods, List<FaultInjector.Outage> outages) {
+    PromiseChecker(
+            World world, PodRecord pods, List<FaultInjector.Outage> outages, List<Range<Long>> engineFaultTimes) {
+        this.engineFaultTimes = engineFaultTimes;
         this.world = world;
         this.pods = pods;
         this.outages = outages;
@@ -100,7 +106,9 @@ final class PromiseChecker {
         }
         for (ManifestEntry entry : query.manifest) {
             World.Location location = World.Location.parseUrl(entry.url());
-            if (entry.reason() != null && !isCausedByPod(entry.reason(), location.pod(), query)) {
+            if (entry.reason() != null
+                    && !isCausedByPod(entry.reason(), location.pod(), query)
+                    && !isDiscoveredTooLate(entry, query)) {
                 addViolation("degraded", query, entry);
             } else if (entry.reason() == null && entry.outcome() != getExpectedOutcome(location, query)) {
                 addViolation("wrong outcome", query, entry);
@@ -160,6 +168,39 @@ final class PromiseChecker {
                 || (world.isStalled(pod) && FaultInjector.SILENCE_REASONS.contains(reason))
                 || streamOutages(pod, query, mayOutlastOutage ? OUTAGE_RECOVERY_TIME : Duration.ZERO)
                         .anyMatch(outage -> outage.reasons().contains(reason));
+    }
+
+    /**
+     * A pod server's outage extends no deadline. Returns whether {@code entry} missed it because a document on its path was requested
+     * within a second after such an outage, which left the query less than one fetch timeout, and no node failed meanwhile.
+     */
+    private boolean isDiscoveredTooLate(ManifestEntry entry, FeedRecord query) {
+        if (entry.reason() != Reason.DEADLINE
+                || engineFaultTimes.stream().anyMatch(Range.closed(query.submittedNanos, query.endedNanos)::isConnected)
+                || TimeUnit.NANOSECONDS.toMillis(query.endedNanos - query.submittedNanos)
+                        < QueryRequest.DEFAULT_TIMEOUT_MS) {
+            return false;
+        }
+        Map<String, ManifestEntry> entriesByUrl = new HashMap<>();
+        query.manifest.forEach(other -> entriesByUrl.put(other.url(), other));
+        return Stream.iterate(
+                        entriesByUrl.get(entry.discoveredFrom()),
+                        Objects::nonNull,
+                        referrer -> entriesByUrl.get(referrer.discoveredFrom()))
+                .limit(query.manifest.size())
+                .anyMatch(referrer -> referrer.fetchedAt() != null && followsLongOutage(referrer, query));
+    }
+
+    private boolean followsLongOutage(ManifestEntry read, FeedRecord query) {
+        long requestedNanos = Duration.between(SimulatedProcess.START_TIME, Instant.parse(read.fetchedAt()))
+                .toNanos();
+        long minLostNanos =
+                TimeUnit.MILLISECONDS.toNanos(QueryRequest.DEFAULT_TIMEOUT_MS - QueryRequest.DEFAULT_FETCH_TIMEOUT_MS);
+        return streamOutages(World.Location.parseUrl(read.url()).pod(), query, Duration.ZERO)
+                .anyMatch(outage -> outage.reasons().equals(FaultInjector.SILENCE_REASONS)
+                        && requestedNanos >= outage.endNanos()
+                        && requestedNanos - outage.endNanos() <= TimeUnit.SECONDS.toNanos(1)
+                        && outage.endNanos() - Math.max(outage.startNanos(), query.submittedNanos) >= minLostNanos);
     }
 
     /** Returns the outages of {@code pod} that overlap {@code query} if they are extended by {@code recoveryTime}. */

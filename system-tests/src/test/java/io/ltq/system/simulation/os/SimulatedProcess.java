@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
 
 /** The only process of a host: its threads, its sockets, and a monotonic clock with an arbitrary origin. */
 public final class SimulatedProcess implements TimeSource {
-    private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
+    public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
     private static final int MAX_TASK_NANOS = 50_000;
 
     final Host host;
