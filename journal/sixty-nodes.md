@@ -136,3 +136,16 @@ It was 11% for floors of 150-300 ms, and under 1% above 600 ms.
 ## Faults at earlier commits
 A kill added 4.4 s at p99 (96c32bf, 250 a second). At e3353e2 a pause added 5.5 s and an election 7.8 s, and a node on two cores left 253 of 385 homepages a second. Offered 800, it served 385 at 1.61, 1.58 and 1.54.
 At e4a1322 the three faults added 4.8, 4.9 and 3.1 s, in a run [without pod records](benchmark-method.md#overlapping-loads).
+
+## One machine, against earlier versions
+
+Five nodes of four pinned cores on one machine were offered 80 homepages a second for 75 + 25 s, without `--direct-origin`. Each pair alternated three times, the second on a contended host.
+
+| Version | Served | µs per document | First result | 90% of rows |
+| --- | --- | --- | --- | --- |
+| Before 08737c5 | 54-61 | 30-32 | 1.19-1.42 | 1.52-1.62 |
+| f72c94a | 48-57 | 31-35 | 1.18-1.34 | 1.60-1.70 |
+| Before 08737c5 | 34-63 | 29-42 | 1.29-1.78 | 1.52-1.65 |
+| 2bf3182 | 42-61 | 37-46 | 11.2-15.5 | 6.45-7.95 |
+
+These figures predate the fixes of 0.3.0. Under that load, [those served 39-59 a second and 0.2.0 served 49-53](bugs/cost-of-fixes.md).

@@ -44,3 +44,46 @@ requests seldom share a token. After 170 s, 9% of one node's samples in Java cod
 | End | 1.5% | Queues for permits at pods that store reactions |
 
 **CPU time does not limit this run.** Admission refused 15% while 1.2 cores per node were idle, and its rate still swung by a factor of two. Queries wait for the few nodes that lose half of their cores.
+
+## Set 4: 748a68d0 against b095ab57, 200 + 60 s
+Each version ran once on the same machines, 748a68d0 first. Both runs are void, because a simulator paused for 295 and 439 ms. Both records verified: 80,864 and 70,149 queries, 114 and 95 full answers, and 516 and 451 million pod requests.
+
+| | 748a68d0 | b095ab57 | The limit |
+| --- | --- | --- | --- |
+| Served per second | **402** | 334 | 400 offered |
+| Accepted in one second: p10 / median / p90 | 372 / 405 / 429 | 187 / 375 / 409 | |
+| `busy` | 0 | 16.1% | Bound: 0.1% |
+| CPU per document, µs | **27.9** | 37.3 | 8.6 |
+| First result, s: median / p90 / p99 / last | 0.30 / 0.59 / 0.93 / 2.98 | 0.29 / 0.56 / 0.84 / 2.16 | 0.50 / 0.71 / 0.94 / 2.72 |
+| 90% of rows | 1.42 / 1.87 / 2.96 / 5.15 | 1.41 / 1.80 / 2.92 / 4.60 | 1.39 / 1.64 / 3.03 / 4.88 |
+| End | 5.96 / 6.96 / 8.11 / 9.56 | 6.10 / 7.16 / 8.42 / 10.8 | 5.80 / 6.25 / 7.39 / 8.82 |
+| p99 of each query's ratio to its floor | **1.87, 1.66,** 1.53 | 1.71, 1.51, 1.60 | Bounds: 1.5, 1.5, 2 |
+| Coverage | 99.990% | 99.993% | Bound: 99.9% |
+| Pod requests per homepage; cache hits | 6,296; 35% | 6,378; 35% | |
+| Use of the busiest simulator loop | 34% | 36% | Bound: 90% |
+
+| Cores of 4, mean | 748a68d0 | b095ab57 |
+| --- | --- | --- |
+| Computing in user space | 1.12 | 1.45 |
+| Kernel: sending, receiving, switching | 1.09 | 1.11 |
+| Waiting for the disk | 0.05 | 0.04 |
+| Stolen by the host (maximum) | 0.24 (1.37) | 0.22 (1.40) |
+| **Idle** | **1.39** | 1.10 |
+
+| ltq's threads, 748a68d0 / b095ab57 | Running, cores | Waiting for a core | Switches per second | µs per document |
+| --- | --- | --- | --- | --- |
+| Network loops | 0.58 / 0.68 | 0.45 / 1.01 | 1,780 / 3,170 | 10.0 / 14.2 |
+| Peer loops | 0.34 / 0.28 | 0.27 / 0.67 | 1,570 / 2,600 | 5.9 / 5.9 |
+| Query loops | 0.32 / 0.38 | 0.42 / 0.61 | 2,070 / 1,890 | 5.5 / 7.9 |
+| All threads | 1.59 / 1.78 | 1.87 / 3.42 | 8,340 / 11,230 | 27.7 / 37.0 |
+
+| Late in 748a68d0 by | Share of queries | Cause, from 34 and 31 traces |
+| --- | --- | --- |
+| First result | 2.6% | Waiting outside pods, 87% of the excess: 38% of it after the last response, 32% before the seed and 28% before the follow list. One node that lost 1.37 cores received 14 of the 104 |
+| 90% of rows | 1.9% | The pod limit at follow lists, 25% of the excess; waits at every level, 71% |
+
+**A document costs a quarter less, and all 400 are accepted, but the tails of the first result and of the rows are longer.** Three causes are possible, and this pair does not separate them: a fifth more accepted load, the paced loops and the commit tick,
+and generators that lost 1.84 cores to their hosts where they lost 0.33 in the other run. Three queries were resumed although no fault was injected; the cause was not traced.
+
+The peer loop gained nothing per document. The bounds allow 1% of late queries, so the next steps are those that shorten the tail: moving work off a node that loses cores, and the wait between the last response and the delivered row.
+The capacity above 400, a ten-minute run, and a run without `--direct-origin` were not measured.
