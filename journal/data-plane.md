@@ -65,6 +65,19 @@ about 6,000 lines of rules for pauses, discovery, retries, shedding and evidence
 - Requests that stay bytes until their network loop, routed by a shard that the executor sends. URLs as strings cost about 0.1 µs; locating each twice costs 0.9.
 - One test for all rare conditions of a response, instead of a dozen calls that each test their own.
 
+## One quiet machine
+Five nodes of four pinned cores were offered 33.3 homepages a second for 150 + 60 s. The versions alternated three times, and all six runs were within the bounds.
+
+| | b095ab57 | 748a68d0 |
+| --- | --- | --- |
+| µs per document | 29.3, 29.3, 30.0 | 23.6, 24.4, 23.5 |
+| First result, ms: median; p99 | 203-209; 719-726 | 217-224; 723-755 |
+| 90% of rows | 1,213-1,223; 2,639-2,793 | 1,247-1,254; 2,681-2,822 |
+| End | 5,775-5,804; 8,031-8,155 | 5,850-5,871; 8,268-8,727 |
+| Readable documents missed in three manifests | 2, 2, 0 | 7, 4, 0 |
+
+**The ratio of the medians is 0.81, where 0.6 with latencies no worse was the aim.** Every median latency is higher, by about 15, 30 and 80 ms. One node on a saturated machine had given 0.74, so that method overstates the gain for a quiet cluster.
+
 ## Sixty machines
 One machine shows neither the cost of 59 peers' packets and wake-ups, nor sessions so many that each is cold whenever an owner touches it. Two questions need the full size:
 
