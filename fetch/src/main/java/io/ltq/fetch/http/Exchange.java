@@ -115,6 +115,9 @@ public interface Exchange {
      */
     boolean onUnanswered();
 
+    /** Reports, at most once after {@link #onUnanswered}, that the request no longer waits in the server's socket buffers. */
+    void onUnansweredRead();
+
     /** Is called in each review after {@link #onUnanswered}, while the origin has answered nothing for {@code silenceNanos}. */
     void onBackendSilence(long silenceNanos);
 

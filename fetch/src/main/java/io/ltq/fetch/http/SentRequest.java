@@ -204,6 +204,7 @@ abstract class SentRequest implements Exchange.Handle {
             arrivalBounded = true;
             if (held) {
                 withheldArrivalNanos = connection.client.clock.getNanos() + delayNanos;
+                exchange.onUnansweredRead();
             } else {
                 exchange.onArrivalBounded(delayNanos);
             }

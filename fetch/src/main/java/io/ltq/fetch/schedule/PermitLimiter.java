@@ -14,8 +14,8 @@ import java.util.Arrays;
  * requests can still arrive, on which the pod's next owner relies.
  *
  * <p>An <em>unanswered</em> request stays in transit until its origin answers a later one. Once there is one, the last three
- * permits are spent on <em>probes</em>, one at a time and with growing gaps, which may exceed {@code maxInTransitCount}. The next
- * owner sends nothing to a server that does not read, so that concerns only a backend behind a proxy. Confined to the pod's event loop.
+ * permits are spent on <em>probes</em>, one at a time and with growing gaps. They exceed {@code maxInTransitCount} only by
+ * the requests that the server's process has read, so a paused server's buffers never hold more. Confined to the pod's event loop.
  */
 final class PermitLimiter {
     private static final int PROBE_PERMIT_COUNT = 3;
@@ -36,6 +36,9 @@ final class PermitLimiter {
 
     /** Is part of {@link #inTransitCount}. */
     private int unansweredCount;
+
+    /** The part of {@link #unansweredCount} that the server's process has read. */
+    private int unansweredReadCount;
 
     private int probeCount;
     private long nextProbeNanos;
@@ -110,8 +113,13 @@ final class PermitLimiter {
         unansweredCount++;
     }
 
-    /** Precedes {@link #recordArrival} for an unanswered request. */
-    void releaseUnanswered() {
+    void recordUnansweredRead() {
+        unansweredReadCount++;
+    }
+
+    /** Precedes {@link #recordArrival} for an unanswered request. {@code wasRead} says whether it was recorded as read. */
+    void releaseUnanswered(boolean wasRead) {
+        unansweredReadCount -= wasRead ? 1 : 0;
         if (--unansweredCount == 0) {
             probeCount = 0;
             nextProbeNanos = 0;
@@ -164,6 +172,8 @@ final class PermitLimiter {
                 && regularCount <= 0
                 && nowNanos >= nextProbeNanos
                 && grant.maxInTransitCount() > 0
+                && scaleCount(grant.maxInTransitCount())
+                        > inTransitCount - unansweredReadCount + countFutureArrivals(nowNanos)
                 && scaleCount(grant.permitCount()) > arrivedCount + inTransitCount;
         return allowsProbe ? 1 : regularCount;
     }

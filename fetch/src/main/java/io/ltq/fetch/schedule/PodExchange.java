@@ -28,6 +28,10 @@ final class PodExchange implements Exchange {
     long sentAtMillis;
     boolean arrivalBounded;
     boolean unanswered;
+
+    /** Whether the server's process has read the request while it was {@link #unanswered}. */
+    boolean readWhileUnanswered;
+
     long latestArrivalNanos;
     UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
 
@@ -170,6 +174,11 @@ final class PodExchange implements Exchange {
         }
         handlers.gate().recordUnanswered(this);
         return true;
+    }
+
+    @Override
+    public void onUnansweredRead() {
+        handlers.gate().recordUnansweredRead(this);
     }
 
     @Override

@@ -94,7 +94,7 @@ final class WriteGate {
         exchange.arrivalBounded = true;
         exchange.latestArrivalNanos = arrivalNanos;
         if (exchange.unanswered) {
-            pod.limiter.releaseUnanswered();
+            pod.limiter.releaseUnanswered(exchange.readWhileUnanswered);
         }
         pod.limiter.recordArrival(arrivalNanos);
         if (pod.queue != null) {
@@ -106,10 +106,17 @@ final class WriteGate {
         }
     }
 
-    /** Records that the request may be queued for a stalled backend, which lets a probe follow it. */
+    /** Records that the request may be queued for a stalled backend. */
     void recordUnanswered(PodExchange exchange) {
         exchange.unanswered = true;
         exchange.request.pod.limiter.recordUnanswered();
+        wheel.schedulePod(exchange.request.pod, clock.getNanos());
+    }
+
+    /** Records that the server's process has read an unanswered request, which lets a probe follow it. */
+    void recordUnansweredRead(PodExchange exchange) {
+        exchange.readWhileUnanswered = true;
+        exchange.request.pod.limiter.recordUnansweredRead();
         wheel.schedulePod(exchange.request.pod, clock.getNanos());
     }
 
