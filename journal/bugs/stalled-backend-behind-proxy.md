@@ -32,6 +32,7 @@ A client that sends an eleventh exceeds the limit at A. One that does not skips 
 | Accept only the same pod's response as evidence | Not built. It would cover a proxy with a backend per pod. But ten hanging URLs could then block any pod, and [its sign-in](query-blocks-issuer-keys.md), and every stalled pod would hold a connection for two minutes |
 | Hold the permits also where the storage root is unknown | Landed first. Such pods share their origin's permits, so one hung pod made its working neighbours `pod_unavailable` (`core-hung-pod-skips-neighbours`), and they are now exempt. Reserving the probes for other directories would keep both promises, and was not tried |
 | Hold the permits also across the node's own outage | Landed first. A node that had been cut off skipped working pods until their next probe, in 3 of 200 seeds of `ClusterSimulationTest` (4, 28 and 120, at 36425b6b on three cores). Such an outage now ends the hold, so a stall that coincides with one is not covered |
+| Send the last three requests also to a server that has read none of the others | Landed first. In seed 260 of 1,000, a paused server held eight of one owner's requests and resumed just as the next owner began, which added its three. They now exceed the seven in transit only by requests that the server's process has read (`PermitLimiterTest`). The eighth was identified by reading; afterwards, seeds 0 to 999 passed |
 | Keep all timed-out requests open | Not built. They would occupy the workers that a server needs in order to answer a later one |
 
 So the limit still assumes that one origin's backends stall together. A new owner does not learn of the former owner's unanswered requests.
