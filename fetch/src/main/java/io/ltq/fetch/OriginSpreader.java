@@ -89,10 +89,9 @@ final class OriginSpreader {
         if (isOverloaded && wasOverloaded && routes != null && !demandByOrigin.isEmpty()) {
             PodLocation busiest =
                     Collections.max(demandByOrigin.values(), comparingInt(demand -> demand.count)).location;
+            String commonKeyPart = busiest.rules().getCommonKeyPart();
             Set<String> retained = new HashSet<>();
-            podKeys.stream()
-                    .filter(key -> key.startsWith(busiest.rules().origin()))
-                    .forEach(retained::add);
+            podKeys.stream().filter(key -> key.contains(commonKeyPart)).forEach(retained::add);
             retainedPods.add(new RetainedPods(routes, busiest.originIndex(), retained));
             isOverloaded = false;
         }

@@ -71,7 +71,7 @@ public final class PodLocation {
         return matchedPattern;
     }
 
-    /** Returns the origin's index among those that pod patterns name without a wildcard, or -1. */
+    /** Returns the index of the origin or of its provider, below {@link PodLocator#getNamedOriginCount}, or -1. */
     public int originIndex() {
         return originIndex;
     }

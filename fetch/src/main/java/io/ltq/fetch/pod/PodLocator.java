@@ -7,24 +7,34 @@ import io.ltq.fetch.SendAuthority;
 import io.netty.util.AsciiString;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link FetchPolicy}: maps every spelling of a URL to the same pod, shard and rules. Immutable. */
 public final class PodLocator {
-    /** The lower half of the shards is divided among the named origins, and all other pods share the upper half. */
+    /** The lower half of the shards is divided among the named origins and providers, and all other pods share the upper half. */
     private static final int HALF_SHARD_COUNT = SendAuthority.SHARD_COUNT / 2;
 
     /** Of two patterns that match, the one with more path segments applies, whatever their order in the policy. */
     private static final Comparator<UrlPattern> DEEPEST_FIRST = Comparator.comparingInt(pattern -> -pattern.getDepth());
 
     private record NamedOrigin(int index, long hash, OriginRules rules, List<UrlPattern> patterns) {}
+
+    /**
+     * The hosts of a pod pattern such as {@code https://*.pods.example/}.
+     *
+     * @param rules and {@code patterns} are those of the pattern's origin itself
+     * @param homogeneous whether they apply to all hosts, so that no URL is matched against the policy's lists
+     */
+    private record Provider(int index, OriginRules rules, List<UrlPattern> patterns, boolean homogeneous) {}
 
     private final FetchPolicy policy;
     private final OriginSet allowedOrigins;
@@ -34,6 +44,9 @@ public final class PodLocator {
 
     /** The key is an origin or any URL of it. */
     private final Map<String, NamedOrigin> namedOrigins = new Object2ObjectOpenCustomHashMap<>(new OriginEquivalence());
+
+    /** The key is a pattern's origin or any URL that it matches. */
+    private final Map<String, Provider> providers = new Object2ObjectOpenCustomHashMap<>(new DomainEquivalence());
 
     private final WildcardIndex wildcardHostPatterns;
     private final int maxPatternDepth;
@@ -68,9 +81,45 @@ public final class PodLocator {
                 namedOrigins.put(
                         origin,
                         new NamedOrigin(
-                                namedOrigins.size(), KeyedHash.hashText(origin), createRules(origin, true), shared));
+                                namedOrigins.size(),
+                                KeyedHash.hashText(origin),
+                                createRules(origin, true, null),
+                                shared));
             }
         }
+        addProviders(patterns);
+    }
+
+    private void addProviders(List<UrlPattern> patterns) {
+        List<String> wildcardOrigins = patterns.stream()
+                .filter(UrlPattern::hasHostWildcard)
+                .map(UrlPattern::getOrigin)
+                .toList();
+        // These entries match only some hosts of a domain. One with a wildcard in its domain may concern any provider.
+        Set<String> partialEntries = Stream.concat(
+                        wildcardOrigins.stream(),
+                        Stream.of(allowedOrigins, bearerOrigins, uniformOrigins, http2Origins)
+                                .flatMap(OriginSet::streamOrigins))
+                .filter(origin -> !DomainEquivalence.hasWildcardLabel(origin) && !namedOrigins.containsKey(origin))
+                .collect(Collectors.toCollection(() -> new ObjectOpenCustomHashSet<>(new DomainEquivalence())));
+        boolean hasLiteralDomains = partialEntries.stream().allMatch(PodLocator::hasLiteralDomain);
+        for (String origin : wildcardOrigins) {
+            if (DomainEquivalence.hasWildcardLabel(origin)
+                    && hasLiteralDomain(origin)
+                    && !providers.containsKey(origin)) {
+                providers.put(
+                        origin,
+                        new Provider(
+                                getNamedOriginCount(),
+                                createRules(origin, false, origin),
+                                findWildcardPatterns(origin),
+                                hasLiteralDomains && !partialEntries.contains(origin)));
+            }
+        }
+    }
+
+    private static boolean hasLiteralDomain(String origin) {
+        return !DomainEquivalence.getDomain(origin).contains("*");
     }
 
     /**
@@ -86,9 +135,9 @@ public final class PodLocator {
         return policy;
     }
 
-    /** Returns the number of origins that pod patterns name without a wildcard. */
+    /** Returns the number of origins that pod patterns name without a wildcard, plus that of the providers. */
     public int getNamedOriginCount() {
-        return namedOrigins.size();
+        return namedOrigins.size() + providers.size();
     }
 
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
@@ -99,9 +148,7 @@ public final class PodLocator {
         }
         // Executors call this for every URL, so the usual case creates no pod key.
         NamedOrigin named = namedOrigins.get(url.text());
-        int keyEnd = named != null && hasPlainPod(url)
-                ? findKeyEnd(url.text(), url.pathStart(), named.rules().origin(), named)
-                : -1;
+        int keyEnd = named != null && hasPlainPod(url) ? findKeyEnd(url.text(), url.pathStart(), named.patterns()) : -1;
         if (named == null || keyEnd < 0) {
             return locatePod(url).shard();
         }
@@ -110,12 +157,14 @@ public final class PodLocator {
 
     public PodLocation locatePod(DocumentUrl url) {
         NamedOrigin named = namedOrigins.get(url.text());
-        OriginRules rules = named == null ? createRules(url.getOrigin(), false) : named.rules();
-        int originIndex = named == null ? -1 : named.index();
+        Provider provider = named == null ? providers.get(url.text()) : null;
+        OriginRules rules = named == null ? getUnnamedRules(url.getOrigin(), provider) : named.rules();
+        int originIndex = named != null ? named.index() : provider != null ? provider.index() : -1;
         boolean isPlain = hasPlainPod(url);
         String text = isPlain ? url.text() : toIdentityForm(url);
-        int keyEnd = findKeyEnd(text, url.pathStart(), rules.origin(), named);
         String origin = rules.origin();
+        int keyEnd = findKeyEnd(
+                text, url.pathStart(), named == null ? getUnnamedPatterns(origin, provider) : named.patterns());
         long originHash = named == null ? KeyedHash.hashText(origin) : named.hash();
         boolean matchedPattern = keyEnd >= 0;
         keyEnd = matchedPattern ? keyEnd : origin.length();
@@ -140,8 +189,7 @@ public final class PodLocator {
     }
 
     /** Returns the end index in {@code text} of the first pattern that matches, or -1. */
-    private int findKeyEnd(String text, int pathStart, String origin, @Nullable NamedOrigin named) {
-        List<UrlPattern> patterns = named == null ? findWildcardPatterns(origin) : named.patterns();
+    private static int findKeyEnd(String text, int pathStart, List<UrlPattern> patterns) {
         for (int index = 0; index < patterns.size(); index++) {
             int end = patterns.get(index).matchPath(text, pathStart);
             if (end >= 0) {
@@ -149,6 +197,10 @@ public final class PodLocator {
             }
         }
         return -1;
+    }
+
+    private List<UrlPattern> getUnnamedPatterns(String origin, @Nullable Provider provider) {
+        return provider != null && provider.homogeneous() ? provider.patterns() : findWildcardPatterns(origin);
     }
 
     private List<UrlPattern> findWildcardPatterns(String origin) {
@@ -166,15 +218,25 @@ public final class PodLocator {
         int hash = HashCommon.murmurHash3(podKeyHash) & (HALF_SHARD_COUNT - 1);
         return originIndex < 0
                 ? HALF_SHARD_COUNT + hash
-                : (int) (((long) originIndex * HALF_SHARD_COUNT + hash) / namedOrigins.size());
+                : (int) (((long) originIndex * HALF_SHARD_COUNT + hash) / getNamedOriginCount());
     }
 
     /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */
     public OriginRules getRules(String origin) {
-        return createRules(origin, namedOrigins.containsKey(origin));
+        NamedOrigin named = namedOrigins.get(origin);
+        return named == null ? getUnnamedRules(origin, providers.get(origin)) : named.rules();
     }
 
-    private OriginRules createRules(String origin, boolean named) {
+    private OriginRules getUnnamedRules(String origin, @Nullable Provider provider) {
+        return provider != null && provider.homogeneous()
+                ? provider.rules().withOrigin(origin)
+                : createRules(
+                        origin,
+                        false,
+                        provider == null ? null : provider.rules().origin());
+    }
+
+    private OriginRules createRules(String origin, boolean named, @Nullable String provider) {
         boolean allowed = allowedOrigins.contains(origin);
         boolean blocked = !allowed && (policy.allowedOriginsOnly() || !origin.startsWith("https:"));
         return new OriginRules(
@@ -184,7 +246,8 @@ public final class PodLocator {
                 bearerOrigins.contains(origin),
                 uniformOrigins.contains(origin),
                 http2Origins.contains(origin),
-                named);
+                named,
+                provider);
     }
 
     /** Returns {@code url} without its query and with the path that {@link PathIdentity} gives it. */

@@ -16,7 +16,7 @@ class ConnectionHistoryTest {
         for (int index = 0; index < 10; index++) {
             String origin = "https://" + index + ".test";
             history.recordFailure(
-                    new OriginRules(origin, false, false, false, false, false, false), new ConnectException());
+                    new OriginRules(origin, false, false, false, false, false, false, null), new ConnectException());
         }
 
         assertThat(history.listSuspectOrigins(Scope.ALL_ORIGINS))

@@ -3,8 +3,11 @@ package io.ltq.fetch.pod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,46 @@ class PodLocatorTest {
                         "https://a.sub.test:8443"))
                 .filteredOn(origin -> locator.getRules(origin).acceptsBearer())
                 .containsExactly("https://a.sub.test");
+    }
+
+    @Test
+    void givesSubdomainsOfOnePatternAdjacentShards() {
+        List<PodLocation> locations = IntStream.range(0, 1000)
+                .mapToObj(index -> locator.locatePod(DocumentUrl.parse("https://u" + index + ".sub.test/a")))
+                .toList();
+
+        assertThat(locations)
+                .allMatch(
+                        location -> "https://*.sub.test".equals(location.rules().provider()));
+        assertThat(locations).allMatch(location -> location.originIndex() == 2);
+        IntSummaryStatistics shards =
+                locations.stream().mapToInt(PodLocation::shard).summaryStatistics();
+        assertThat(shards.getMax() - shards.getMin())
+                .isBetween(SendAuthority.SHARD_COUNT / 8, SendAuthority.SHARD_COUNT / 6 + 1);
+        assertThat(Stream.of(
+                        "https://sub.test", "https://a.b.sub.test", "https://a.sub.test:8443", "http://a.sub.test"))
+                .allMatch(origin -> locator.getRules(origin).provider() == null);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://alice.sub.test,true,false",
+        "https://a*.sub.test,true,false",
+        "https://alice.*.test,true,false",
+        "https://*.*.test,true,true",
+        "https://*.other.test,false,false"
+    })
+    void appliesEntriesThatMatchOnlySomeHostsOfProvider(String entry, boolean matchesAlice, boolean matchesBob) {
+        PodLocator mixed = PodLocator.of(new FetchPolicy(
+                List.of("https://*.sub.test/", entry + "/*/"), List.of(), List.of(entry), List.of(), false));
+
+        Map.of("https://alice.sub.test", matchesAlice, "https://bob.sub.test", matchesBob)
+                .forEach((origin, expectedMatch) -> {
+                    PodLocation location = mixed.locatePod(DocumentUrl.parse(origin + "/a/b"));
+                    assertThat(location.rules()).isEqualTo(mixed.getRules(origin));
+                    assertThat(location.rules().acceptsBearer()).isEqualTo(expectedMatch);
+                    assertThat(location.podKey()).isEqualTo(expectedMatch ? origin + "/a" : origin);
+                });
     }
 
     /** Pods with one hash share a limit. Short keys that differ in length and in a digit are the likeliest to collide. */
