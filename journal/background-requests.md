@@ -75,6 +75,18 @@ An HTTP/2 server decodes requests in order, so any response proves that it has r
 takes about 30 ms instead of 210, and holds for any network delay. It does not hold behind a proxy, which may forward two
 requests in either order, and a client cannot detect one. So it applies only to the origins that `--direct-origin` lists.
 
+At first the confirmation's time was applied only with the response, so a confirmed request still counted toward the seven that may be in
+transit. The eighth request of a burst waited for a response, and a stalled pod held seven permits for 3.5 s. It now counts as arrived at once.
+The handover needs nothing new: a request that the server has read cannot arrive after the lease. `WorkloadModel --rate 20 --warmup 45 --duration 100
+--hop-ms 15 --background-hop-ms 30 --confirmation-ms 30`, 2,038 queries, one run each:
+
+| Applied | First result, p99 | 90% of rows, p99 | End, p90 / p99 | Requests per query | Working documents lost |
+| --- | --- | --- | --- | --- | --- |
+| With the response | 1.42 | 1.44 | 1.31 / 1.64 | 7,006 | 0.0087% |
+| At once | 1.41 | 1.41 | 1.24 / 1.51 | 7,082 | 0.0016% |
+
+The price is 1% more requests, since a stalled pod receives up to ten a second until its third timeout.
+
 ## Pacing instead of a cap
 `WorkloadModel` needs ten minutes of CPU time for one figure, so about fifty policies were compared in a throwaway Monte Carlo model of one
 private pod, from whose visits 20,000-40,000 queries were composed. For the cap of five it gave 1.65 where the real model gave 1.61. With a warm

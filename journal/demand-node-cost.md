@@ -60,7 +60,7 @@ the p99 ratio 1.44. Three runs at 10 a second without that option had 1.61 befor
 
 - These steps change threads several times and run once per query, so they are compiled late. On busier cores, late queries waited up to 330 ms before their seed.
 - **A viewer's eighth follow list waits for the first response,** because an owner leaves at most seven requests unanswered. That added 106-161 ms in four of 703 queries, which is over half of what the p99 allows.
-  `--direct-origin` does not help, since a confirmation is applied only with the response. Applying it at once would, but changes the handover's invariant and was not tried.
+  `--direct-origin` does not help, since a confirmation is applied only with the response. It is [now applied at once](background-requests.md#counting-from-a-confirmation).
 - The requests for profiles and posts wait for batches, about 20 ms each. Making the links of responses in a query's first 300 ms urgent lowered the overhead of fast queries from 78 to 65 ms,
   but that of unaffected ones from 78 to 69, and is the run with 1.74. It was dropped.
 

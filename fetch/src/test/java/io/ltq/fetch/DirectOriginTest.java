@@ -40,10 +40,25 @@ class DirectOriginTest extends LoopbackFixture {
         startQuery(createUrls(21, index -> server.getOrigin() + "/pod/" + index), null);
         await().until(() -> server.calls.size() == 10);
         server.calls.get(9).sendTurtle();
-        await().until(() -> server.calls.size() == 11);
+        await().until(() -> server.calls.size() >= 11);
 
         slowedAtNanos = System.nanoTime();
         server.calls.subList(0, 9).stream().toList().forEach(Call::sendTurtle);
+
+        await().during(Duration.ofMillis(300)).until(() -> server.calls.size() == expectedCallCount);
+    }
+
+    /** The server answers no request, so only confirmations let the eighth to tenth follow. */
+    @ParameterizedTest
+    @CsvSource({"HTTP_2,true,10", "HTTP_2,false,7", "HTTP_1,true,7"})
+    void countsConfirmedRequestAsArrivedOnlyAtDirectHttp2Origin(
+            Protocol protocol, boolean isDirect, int expectedCallCount) {
+        authority = (shard, nowNanos) -> PermitGrant.of(10, 7);
+        fetchTimeoutMs = 60_000;
+        TestServer server = startServer(protocol, call -> {});
+        setDirectOrigin(isDirect ? server.getOrigin() : "https://other.test");
+
+        startQuery(createUrls(10, index -> server.getOrigin() + "/pod/" + index), null);
 
         await().during(Duration.ofMillis(300)).until(() -> server.calls.size() == expectedCallCount);
     }
@@ -88,7 +103,7 @@ class DirectOriginTest extends LoopbackFixture {
 
         maxMs.set(1000);
         await().until(() -> nowMs.get() == maxMs.get());
-        server.calls.get(0).sendTurtle();
+        assertThat(server.calls).hasSize(10);
         maxMs.set(1190);
 
         await().until(() -> server.calls.size() == 11);

@@ -10,6 +10,9 @@ public interface ExchangePrefetcher {
     /** Precedes the writing of the requests. */
     void prefetchWrites(List<Exchange> batch);
 
+    /** Precedes the reports of arrivals that are known before their responses. */
+    void prefetchArrivals(List<Exchange> batch);
+
     /** Precedes the reports of the responses. */
     void prefetchResponses(List<Exchange> batch);
 }

@@ -34,7 +34,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     private static final int MAX_STREAM_ID = Integer.MAX_VALUE - 2;
 
     private final StreamTable streams = new StreamTable();
-    private final Http2Evidence evidence = new Http2Evidence(this, this::writePing);
+    private final Http2Evidence evidence;
     private final Http2Failures failures;
     private final Http2Parser parser;
     private final HpackEncoder encoder;
@@ -60,6 +60,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
     Http2Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
         direct = client.resources.isDirectOrigin(pool.rules.origin());
+        evidence = new Http2Evidence(this, direct, this::writePing);
         encoder = new HpackEncoder(pool.origin.secure(), pool.authority);
         maxStreamCount = Math.min(Http2CodecUtil.SMALLEST_MAX_CONCURRENT_STREAMS, pool.limits.getMaxStreamCount());
         failures = new Http2Failures(pool);
@@ -181,9 +182,9 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
                 prefetched.add(transfer.exchange);
             }
         }
-        evidence.prefetchConfirmations(lastStreamId);
         client.prefetcher.prefetchResponses(prefetched);
         prefetched.clear();
+        evidence.prefetchConfirmations(lastStreamId, prefetched);
     }
 
     @Override
@@ -194,9 +195,6 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
         }
         evidence.recordAnswer(transfer, client.clock.getNanos());
         if (!transfer.hasHead() && head.getStatus() >= HttpResponseStatus.OK.code()) {
-            if (direct) {
-                transfer.boundArrivalByConfirmation();
-            }
             failures.recordResponse(transfer, head.getStatus());
             transfer.receiveHead(head);
         }

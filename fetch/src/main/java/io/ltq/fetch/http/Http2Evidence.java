@@ -5,14 +5,17 @@ import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * How far the server has read an HTTP/2 connection. TCP delivers in order, so a frame on a stream confirms the arrival of all
  * earlier requests, and a PING acknowledgement that of all requests before the PING. A busy connection therefore needs no PING.
+ * At a direct origin the confirmation is the arrival at the pod, so the request leaves the transit limit before its response.
  */
 final class Http2Evidence extends ConnectionEvidence {
     private static final long MAX_PROMPT_CONFIRMATION_NANOS = TRANSIT_NANOS / 2;
 
+    private final boolean direct;
     private final Runnable pingWriter;
     private final Prefetcher prefetcher = new Prefetcher();
     /** In the order of writing. A cancelled request stays here, because it may still arrive. */
@@ -28,8 +31,9 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
 
-    Http2Evidence(Connection connection, Runnable pingWriter) {
+    Http2Evidence(Connection connection, boolean direct, Runnable pingWriter) {
         super(connection);
+        this.direct = direct;
         this.pingWriter = pingWriter;
         recordReceipt(connection.client.clock.getNanos());
     }
@@ -38,16 +42,21 @@ final class Http2Evidence extends ConnectionEvidence {
         unconfirmed.add(transfer);
     }
 
-    /** Loads the requests that a frame on {@code lastStreamId} confirms. */
-    void prefetchConfirmations(int lastStreamId) {
+    /** Loads the requests that a frame on {@code lastStreamId} confirms. {@code batch} is empty before and after the call. */
+    void prefetchConfirmations(int lastStreamId, List<Exchange> batch) {
         int sum = 0;
         for (Transfer transfer : unconfirmed) {
             if (transfer.streamId > lastStreamId) {
                 break;
             }
             sum += (int) transfer.sentNanos;
+            batch.add(transfer.exchange);
         }
         prefetcher.consumeValue(sum);
+        if (direct) {
+            connection.client.prefetcher.prefetchArrivals(batch);
+        }
+        batch.clear();
     }
 
     /** Records that the server has sent a frame on the stream of {@code transfer}. */
@@ -185,6 +194,9 @@ final class Http2Evidence extends ConnectionEvidence {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().streamId <= lastStreamId) {
             Transfer transfer = unconfirmed.remove();
             lastConfirmationDelayNanos = nowNanos - transfer.sentNanos;
+            if (direct) {
+                transfer.boundArrival(0);
+            }
             transfer.confirmArrival(nowNanos);
         }
     }

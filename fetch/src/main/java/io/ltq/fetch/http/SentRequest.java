@@ -192,13 +192,6 @@ abstract class SentRequest implements Exchange.Handle {
         boundArrival(latestNanos - connection.client.clock.getNanos());
     }
 
-    /** Takes the time of the confirmation, which is in the past, as that of the arrival at the pod itself. */
-    void boundArrivalByConfirmation() {
-        if (isConfirmed()) {
-            boundArrival(confirmedNanos - connection.client.clock.getNanos());
-        }
-    }
-
     void boundArrival(long delayNanos) {
         if (!arrivalBounded) {
             arrivalBounded = true;

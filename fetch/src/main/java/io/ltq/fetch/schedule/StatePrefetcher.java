@@ -113,6 +113,16 @@ final class StatePrefetcher implements ExchangePrefetcher {
     }
 
     @Override
+    public void prefetchArrivals(List<Exchange> batch) {
+        addExchanges(batch);
+        for (int index = 0; index < requestCount; index++) {
+            addPod(requests[index].pod);
+        }
+        loadPods();
+        endBatch(0);
+    }
+
+    @Override
     public void prefetchResponses(List<Exchange> batch) {
         addExchanges(batch);
         loadRequests();

@@ -9,6 +9,7 @@ public abstract class FakeTransfer implements Exchange.Handle {
     protected final long sentNanos;
     protected boolean ended;
     private final RunningClock runningClock;
+    private boolean arrivalBounded;
 
     protected FakeTransfer(Exchange exchange, RunningClock clock) {
         this.exchange = exchange;
@@ -29,6 +30,14 @@ public abstract class FakeTransfer implements Exchange.Handle {
     @Override
     public final void cancelExchange() {
         ended = true;
-        exchange.onArrivalBounded(SendAuthority.FORWARDING_BOUND_NANOS);
+        boundArrival(SendAuthority.FORWARDING_BOUND_NANOS);
+    }
+
+    /** Only the first call has an effect. */
+    protected final void boundArrival(long delayNanos) {
+        if (!arrivalBounded) {
+            arrivalBounded = true;
+            exchange.onArrivalBounded(delayNanos);
+        }
     }
 }

@@ -1,7 +1,5 @@
 package io.ltq.fetch.model;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchCounters;
 import io.ltq.fetch.PermitGrant;
@@ -42,11 +40,11 @@ final class ModelOwner implements SchedulerHost {
     private final PodLocator locator;
     private final RunningClock clock;
     private final PodScheduler scheduler;
-    private final long confirmationNanos;
+    private final int confirmationMillis;
     private final Response response = new Response();
 
     ModelOwner(World world, PodLocator locator, CacheBudget cache, ModelClock time, int confirmationMillis) {
-        this.confirmationNanos = MILLISECONDS.toNanos(confirmationMillis);
+        this.confirmationMillis = confirmationMillis;
         this.world = world;
         this.locator = locator;
         events = new EventQueue(time);
@@ -98,6 +96,9 @@ final class ModelOwner implements SchedulerHost {
                 return;
             }
             exchange.endWrite();
+            if (confirmationMillis != Integer.MAX_VALUE) {
+                events.addEvent(confirmationMillis, () -> boundArrival(0));
+            }
             DocumentUrl url = exchange.getUrl();
             long document = world.resolvePath(url.text().substring(url.pathStart()));
             switch (world.getHealth(PodContent.getPod(document), clock.getEpochMillis())) {
@@ -125,7 +126,7 @@ final class ModelOwner implements SchedulerHost {
             if (response.getLocation() != null) {
                 head.addField("location", response.getLocation());
             }
-            exchange.onArrivalBounded(Math.min(0, sentNanos + confirmationNanos - clock.getNanos()));
+            boundArrival(0);
             exchange.onComplete(exchange.onHead(head) ? BODY : null);
         }
 

@@ -46,7 +46,7 @@ final class ClusterSimulation {
     private final PodRecord podRecord = new PodRecord();
     private final List<FeedRecord> queries = new ArrayList<>();
 
-    private ClusterSimulation(long seed) {
+    private ClusterSimulation(long seed, boolean hasDirectOrigins) {
         // The first values of java.util.Random are similar for consecutive seeds.
         simulation = new Simulation(new SplittableRandom(seed).nextLong());
         Random random = simulation.getRandom();
@@ -66,6 +66,9 @@ final class ClusterSimulation {
                 drawThreshold(random, DemandThresholds.DEFAULT.selectiveCaching()),
                 drawThreshold(random, DemandThresholds.DEFAULT.originSpreading()));
         cluster = new SimulatedCluster(simulation, () -> random.nextInt(3, 6), policy, thresholds);
+        if (hasDirectOrigins) {
+            cluster.directOrigins.addAll(origins);
+        }
         List<Host> podHosts = addresses.stream()
                 .map(address -> cluster.network.addHost(address, simulation.drawDuration(40)))
                 .toList();
@@ -89,8 +92,8 @@ final class ClusterSimulation {
     }
 
     /** Runs the load, and calls {@code faultAction} at random times. */
-    static Result runSeed(long seed, Consumer<FaultInjector> faultAction) {
-        ClusterSimulation run = new ClusterSimulation(seed);
+    static Result runSeed(long seed, boolean hasDirectOrigins, Consumer<FaultInjector> faultAction) {
+        ClusterSimulation run = new ClusterSimulation(seed, hasDirectOrigins);
         FaultInjector faults = new FaultInjector(run.cluster);
         run.runLoad(() -> faultAction.accept(faults));
         List<String> violations = new ArrayList<>();

@@ -29,6 +29,11 @@ class ClusterSimulationTest {
     }
 
     @Test
+    void keepsPromisesAtDirectOrigins() {
+        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 6), true, FaultInjector::injectFault);
+    }
+
+    @Test
     void keepsPromisesWhenPodsOfPausedServerChangeOwner() {
         runSeeds(
                 Long.getLong("ltq.firstSeed", 0),
@@ -64,7 +69,7 @@ class ClusterSimulationTest {
     void producesSameTraceForSameSeed() {
         List<Result> results = LongStream.of(0, 1, 0)
                 .parallel()
-                .mapToObj(seed -> ClusterSimulation.runSeed(seed, FaultInjector::injectFault))
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, false, FaultInjector::injectFault))
                 .toList();
 
         assertThat(results.get(2)).isEqualTo(results.get(0));
@@ -72,10 +77,15 @@ class ClusterSimulationTest {
     }
 
     private static List<Result> runSeeds(long firstSeed, long seedCount, Consumer<FaultInjector> faultAction) {
+        return runSeeds(firstSeed, seedCount, false, faultAction);
+    }
+
+    private static List<Result> runSeeds(
+            long firstSeed, long seedCount, boolean hasDirectOrigins, Consumer<FaultInjector> faultAction) {
         ForkJoinPool pool = new ForkJoinPool(MAX_CONCURRENT_SEED_COUNT);
         ForkJoinTask<List<Result>> task = pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(seed -> ClusterSimulation.runSeed(seed, faultAction))
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, hasDirectOrigins, faultAction))
                 .toList());
         pool.shutdown();
         List<Result> results = task.join();

@@ -28,6 +28,9 @@ final class SimulatedCluster {
     final Host logHost;
     final List<Host> nodeHosts;
     final List<PodServer> servers = new ArrayList<>();
+    /** Applies to the nodes that start afterwards. */
+    final List<String> directOrigins = new ArrayList<>();
+
     final Map<String, InMemoryLogStore.StoredLog> logsById = new HashMap<>();
 
     private final Map<String, SimulatedNode> nodesByAddress = new TreeMap<>();

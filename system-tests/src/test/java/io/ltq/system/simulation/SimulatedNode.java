@@ -43,13 +43,6 @@ final class SimulatedNode {
     private static final int MIB = 1 << 20;
 
     // The default sizes depend on the machine that runs the test.
-    private static final FetchConfig FETCH_CONFIG = new FetchConfig(
-            64 * MIB,
-            32 * MIB,
-            10_000,
-            FetchConfig.DEFAULT.maxFlushInterval(),
-            FetchConfig.DEFAULT.hedgeDelay(),
-            List.of());
     private static final EngineConfig ENGINE_CONFIG = new EngineConfig(
             256 * MIB,
             800 * MIB,
@@ -87,8 +80,7 @@ final class SimulatedNode {
                 response -> cluster.network.sendPacket(cluster.coordinatorHost, host, response));
         EngineLayer engineLayer = new EngineLayer(
                 membership,
-                new EngineLayer.Config(
-                        FETCH_CONFIG.withThresholds(cluster.thresholds), ENGINE_CONFIG, host.getAddress(), null),
+                new EngineLayer.Config(createFetchConfig(cluster), ENGINE_CONFIG, host.getAddress(), null),
                 threads,
                 process,
                 new ResourceStack());
@@ -137,6 +129,18 @@ final class SimulatedNode {
                 .handOverPods()
                 .thenCompose(unused -> membership.leaveCluster())
                 .thenRun(process::kill);
+    }
+
+    private static FetchConfig createFetchConfig(SimulatedCluster cluster) {
+        return new FetchConfig(
+                        64 * MIB,
+                        32 * MIB,
+                        10_000,
+                        FetchConfig.DEFAULT.maxFlushInterval(),
+                        FetchConfig.DEFAULT.hedgeDelay(),
+                        List.of(),
+                        cluster.directOrigins)
+                .withThresholds(cluster.thresholds);
     }
 
     private DoubleUnaryOperator createCpuMonitor() {
