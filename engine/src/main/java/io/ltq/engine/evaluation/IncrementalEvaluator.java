@@ -178,13 +178,14 @@ final class IncrementalEvaluator implements Evaluator {
     @Override
     public List<String> listUnmatchedPatterns() {
         return UnmatchedPatterns.findPatterns(dataset.getPatternTables()).stream()
+                .map(dataset.getPlaceholders()::bindPattern)
                 .map(pattern -> PatternFormatter.formatPattern(pattern, prefixes))
                 .toList();
     }
 
     @Override
     public String describeExecution() {
-        return context.formatReports();
+        return dataset.getPlaceholders().bindText(context.formatReports());
     }
 
     /** Passes rows to the result stream, and returns false if the budget ran out first. */

@@ -8,12 +8,12 @@ import io.ltq.engine.evaluation.plan.OperatorContext;
 import io.ltq.engine.evaluation.plan.ProbeOrder;
 import io.ltq.engine.evaluation.planner.QueryPlanner;
 import io.ltq.engine.evaluation.planner.ResultPlan;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import io.ltq.engine.evaluation.syntax.QueryParser;
 import io.ltq.engine.rdf.TermDictionary;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 
 /** A parsed and planned SPARQL 1.1 query. It is immutable, and any thread may create evaluators from it. */
@@ -24,7 +24,7 @@ public final class QueryPlan {
     private final ResultPlan results;
     private final int slotCount;
     private final boolean isAuxiliary;
-    private final Map<Node, Node> termsByPlaceholder;
+    private final Placeholders placeholders;
 
     QueryPlan(Query syntax) {
         this(syntax, false);
@@ -36,15 +36,15 @@ public final class QueryPlan {
         this.syntax = syntax;
         this.results = planner.planQuery();
         this.slotCount = planner.getSlotCount();
-        this.termsByPlaceholder = Map.of();
+        this.placeholders = Placeholders.NONE;
     }
 
-    private QueryPlan(QueryPlan template, Map<Node, Node> termsByPlaceholder) {
+    private QueryPlan(QueryPlan template, Placeholders placeholders) {
         this.isAuxiliary = template.isAuxiliary;
         this.syntax = template.syntax;
         this.results = template.results;
         this.slotCount = template.slotCount;
-        this.termsByPlaceholder = Map.copyOf(termsByPlaceholder);
+        this.placeholders = placeholders;
     }
 
     /**
@@ -71,9 +71,9 @@ public final class QueryPlan {
         return new QueryPlan(QueryParser.parseQuery(sparql), true);
     }
 
-    /** Returns a plan whose triple patterns match the values of {@code termsByPlaceholder} where these have its keys. */
-    public QueryPlan bindPlaceholders(Map<Node, Node> termsByPlaceholder) {
-        return new QueryPlan(this, termsByPlaceholder);
+    /** Returns a plan whose evaluators bind {@code values}. Its syntax tree and its description keep the placeholders. */
+    public QueryPlan bindPlaceholders(Placeholders values) {
+        return new QueryPlan(this, values);
     }
 
     /** Returns the syntax tree, which must not be modified. */
@@ -114,7 +114,7 @@ public final class QueryPlan {
 
     Evaluator createEvaluator(TermDictionary dictionary, long nowEpochMillis, RowSink sink, ProbeOrder probeOrder) {
         OperatorContext context = new OperatorContext(dictionary, nowEpochMillis, slotCount, probeOrder);
-        context.getDataset().bindPlaceholders(termsByPlaceholder);
+        context.getDataset().setPlaceholders(placeholders);
         return new IncrementalEvaluator(results, context, syntax.getPrefixMapping(), sink, isAuxiliary);
     }
 }

@@ -4,6 +4,7 @@ import io.ltq.api.QueryForm;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.engine.evaluation.QueryPlan;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import io.ltq.engine.reachability.CompiledRule;
 import io.ltq.engine.reachability.PathAutomaton;
 import io.ltq.engine.reachability.RuleCompiler;
@@ -19,11 +20,26 @@ public final class PreparedQuery {
     private final QueryRequest request;
     private final QueryPlan plan;
     private final CompiledRule rule;
+    private final String description;
 
     PreparedQuery(QueryRequest request) {
         this.request = request;
         plan = QueryPlan.compile(request.query(), Objects.requireNonNullElse(request.parameters(), Map.of()));
         rule = RuleCompiler.compileRule(request, plan.getSyntax());
+        description = rule.describeRule() + "\nOperators:\n"
+                + plan.describeOperators().indent(2);
+    }
+
+    private PreparedQuery(PreparedQuery shape, QueryRequest request, Placeholders placeholders) {
+        this.request = request;
+        plan = shape.plan.bindPlaceholders(placeholders);
+        rule = shape.rule.bindPlaceholders(placeholders);
+        description = placeholders.bindText(shape.description);
+    }
+
+    /** Returns the query of {@code instance}, whose shape this one was compiled from. */
+    PreparedQuery bindPlaceholders(QueryRequest instance, Placeholders placeholders) {
+        return new PreparedQuery(this, instance, placeholders);
     }
 
     public QueryRequest getRequest() {
@@ -59,7 +75,7 @@ public final class PreparedQuery {
 
     /** Describes the compiled rule, and which operators stream or wait. */
     public String describePlan() {
-        return rule.describeRule() + "\nOperators:\n" + plan.describeOperators().indent(2);
+        return description;
     }
 
     /** Estimates the heap of the syntax tree, the plan and the rule. */

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine {
     private final EngineServices services;
     private final Executor backgroundPool;
+    private final QueryCompiler compiler;
 
     /**
      * Creates an engine.
@@ -56,6 +57,7 @@ public final class QueryEngine {
             Supplier<? extends ScheduledExecutorService> queryThreads,
             Executor backgroundPool) {
         this.backgroundPool = backgroundPool;
+        compiler = new QueryCompiler();
         LoaderResources loaderResources = new LoaderResources(
                 fetcher,
                 new BodyBudget(config.getMaxUnparsedBytes(), timeSource),
@@ -84,14 +86,15 @@ public final class QueryEngine {
                 UnaryOperator.identity());
     }
 
-    private QueryEngine(EngineServices services, Executor backgroundPool) {
+    private QueryEngine(QueryEngine original, EngineServices services) {
         this.services = services;
-        this.backgroundPool = backgroundPool;
+        backgroundPool = original.backgroundPool;
+        compiler = original.compiler;
     }
 
     /** Returns a view of this engine that passes the fetch sessions of its queries through {@code decorator}. */
     public QueryEngine withSessionDecorator(UnaryOperator<FetchSession> decorator) {
-        return new QueryEngine(services.withFunctions(decorator, services.podKeys()), backgroundPool);
+        return new QueryEngine(this, services.withFunctions(decorator, services.podKeys()));
     }
 
     /**
@@ -99,7 +102,7 @@ public final class QueryEngine {
      * the URL prefix of its pod. Without it, each URL is a pod.
      */
     public QueryEngine withPodKeys(UnaryOperator<String> podKeys) {
-        return new QueryEngine(services.withFunctions(services.sessionDecorator(), podKeys), backgroundPool);
+        return new QueryEngine(this, services.withFunctions(services.sessionDecorator(), podKeys));
     }
 
     /** Returns a read-only view of a log. It is abandoned unless the records include the query's end. */
@@ -113,7 +116,12 @@ public final class QueryEngine {
      * @throws LtqException if the request is invalid, unsupported or too large
      */
     public PreparedQuery prepareQuery(QueryRequest request) {
-        return new PreparedQuery(request);
+        return compiler.compileQuery(request);
+    }
+
+    /** As {@link #prepareQuery}, but short enough for an event loop. Returns null unless a query of that shape is cached. */
+    public @Nullable PreparedQuery findPreparedQuery(QueryRequest request) {
+        return compiler.findQuery(request);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.ltq.engine.reachability;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Reachability;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import io.ltq.engine.reachability.demand.DemandRule;
 import java.util.BitSet;
 import java.util.List;
@@ -33,6 +34,27 @@ public record CompiledRule(
                 reachability.path(),
                 reachability.within(),
                 demand == null ? null : demand.formatLinkQueries(nowEpochMillis));
+    }
+
+    /** Returns whether this rule follows chains, and has no term but placeholders, predicates and classes. */
+    public boolean isShareable() {
+        // The IRIs may decide whether guards are too large.
+        return followsChains()
+                && (demand == null || demand.linkPlan() != null)
+                && patterns.listTerms(false).stream()
+                        .allMatch(term -> term.isVariable() || Placeholders.isPlaceholder(term));
+    }
+
+    /** Returns this rule for the IRIs of one query. Requires {@link #isShareable}. */
+    public CompiledRule bindPlaceholders(Placeholders placeholders) {
+        return new CompiledRule(
+                placeholders.bindTexts(seeds),
+                reachability,
+                ((PathAutomaton) links).bindPlaceholders(placeholders),
+                demand == null ? null : demand.bindPlaceholders(placeholders),
+                scope,
+                required.bindPlaceholders(placeholders),
+                new QueryPatterns(patterns, placeholders));
     }
 
     /** Returns whether {@link #links} is the automaton of the query's chains. */

@@ -1,5 +1,6 @@
 package io.ltq.engine.reachability;
 
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import java.util.BitSet;
 import java.util.List;
 import org.apache.jena.graph.Node;
@@ -50,6 +51,20 @@ public final class PathAutomaton implements LinkRule {
         this.profileStates = profileStates;
         this.patternsByState = List.copyOf(patternsByState);
         this.description = List.copyOf(description);
+    }
+
+    PathAutomaton bindPlaceholders(Placeholders placeholders) {
+        List<Start> boundStarts = starts.stream()
+                .map(start -> new Start(placeholders.bindText(start.seed()), start.state()))
+                .toList();
+        return new PathAutomaton(
+                predicates,
+                transitionsByState,
+                boundStarts,
+                profileScope,
+                profileStates,
+                patternsByState,
+                placeholders.bindTexts(description));
     }
 
     /** Returns the symbol of a step from subject to object or, if {@code isInverse}, from object to subject. */

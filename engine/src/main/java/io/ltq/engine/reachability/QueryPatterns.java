@@ -1,6 +1,7 @@
 package io.ltq.engine.reachability;
 
 import io.ltq.engine.evaluation.syntax.LocalVariables;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -55,6 +56,15 @@ public final class QueryPatterns extends ElementVisitorBase {
 
     QueryPatterns(Query query) {
         visitQuery(query);
+    }
+
+    /** Copies the patterns of a query shape, which has no GRAPH clause, for the IRIs of one query. */
+    QueryPatterns(QueryPatterns shape, Placeholders placeholders) {
+        shape.patterns.forEach(pattern -> patterns.add(placeholders.bindPattern(pattern)));
+        shape.variablesByValue.forEach(
+                (value, variables) -> variablesByValue.put(placeholders.bindNode(value), variables));
+        shape.linkedTerms.forEach(term -> linkedTerms.add(placeholders.bindNode(term)));
+        assignedVariables.addAll(shape.assignedVariables);
     }
 
     public List<TriplePath> getPatterns() {

@@ -53,6 +53,11 @@ public final class QueryLauncher {
 
     /** Validates and compiles {@code request} in the turn of {@code user}, unless {@code isNeeded} is false by then. */
     public CompletableFuture<PreparedQuery> prepareQuery(QueryRequest request, String user, BooleanSupplier isNeeded) {
+        // Validating a credential can mean parsing a key.
+        PreparedQuery cached = request.podCredential() == null ? engine.findPreparedQuery(request) : null;
+        if (cached != null) {
+            return CompletableFuture.completedFuture(cached);
+        }
         return compilations.submitCompilation(user, request, () -> {
             if (!isNeeded.getAsBoolean()) {
                 throw new LtqException(ErrorCode.INVALID_REQUEST, "the client has disconnected");

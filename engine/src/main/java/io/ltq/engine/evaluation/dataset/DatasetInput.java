@@ -8,6 +8,7 @@ import io.ltq.engine.evaluation.state.RowTable;
 import io.ltq.engine.evaluation.state.SlotSet;
 import io.ltq.engine.evaluation.state.StateRegistry;
 import io.ltq.engine.evaluation.state.SupportGraph;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import io.ltq.engine.rdf.TermDictionary;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -45,7 +46,7 @@ public final class DatasetInput {
     private final IntColumn urlOfDocument;
     private final int[] row;
     private @Nullable Map<TableKey, RowTable> sharedTables;
-    private Map<Node, Node> termsByPlaceholder = Map.of();
+    private Placeholders placeholders = Placeholders.NONE;
     private PatternTable[] anyPredicateTables = NO_TABLES;
 
     // Consecutive triples often have the same predicate.
@@ -78,9 +79,18 @@ public final class DatasetInput {
         subjectLoader = loader;
     }
 
-    /** Makes later patterns match the values of {@code terms} where they have its keys. */
-    public void bindPlaceholders(Map<Node, Node> terms) {
-        termsByPlaceholder = terms;
+    /** Must precede the creation of tables. */
+    public void setPlaceholders(Placeholders values) {
+        placeholders = values;
+    }
+
+    public Placeholders getPlaceholders() {
+        return placeholders;
+    }
+
+    /** Returns the term of a constant of the plan, which may be a placeholder. */
+    public int internConstant(Node node) {
+        return dictionary.internNode(placeholders.bindNode(node));
     }
 
     /** Returns a table that will receive the distinct solutions of {@code pattern}. */
@@ -192,10 +202,6 @@ public final class DatasetInput {
             }
         }
         return true;
-    }
-
-    private int internConstant(Node node) {
-        return dictionary.internNode(termsByPlaceholder.getOrDefault(node, node));
     }
 
     private IntPredicate createUrlTest(@Nullable Set<String> documentUrls) {

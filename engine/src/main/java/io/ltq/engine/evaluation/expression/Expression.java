@@ -3,10 +3,12 @@ package io.ltq.engine.evaluation.expression;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.evaluation.state.SlotSet;
+import io.ltq.engine.evaluation.syntax.Placeholders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.engine.binding.Binding;
 import org.apache.jena.sparql.engine.binding.BindingFactory;
@@ -112,7 +114,11 @@ public final class Expression {
             return new SlotVariable(variable.asVar(), slotOfVariable.applyAsInt(variable.asVar()));
         }
         if (!(expression instanceof ExprFunction call)) {
-            return Literals.toValue(expression.getConstant().asNode());
+            Node constant = expression.getConstant().asNode();
+            if (Placeholders.isPlaceholder(constant)) {
+                throw new Placeholders.UnboundException();
+            }
+            return Literals.toValue(constant);
         }
         List<Expr> arguments = new ArrayList<>();
         for (Expr argument : call.getArgs()) {

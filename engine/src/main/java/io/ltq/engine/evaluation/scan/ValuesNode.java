@@ -44,7 +44,7 @@ public final class ValuesNode extends PlanNode {
                 for (int column = 0; column < slots.length; column++) {
                     Node term = terms.get(column);
                     row[slots[column]] =
-                            term.isConcrete() ? context.getDictionary().internNode(term) : NONE;
+                            term.isConcrete() ? context.getDataset().internConstant(term) : NONE;
                 }
                 return true;
             }

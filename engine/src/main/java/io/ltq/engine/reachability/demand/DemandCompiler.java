@@ -32,7 +32,7 @@ public final class DemandCompiler {
     private static final String EVERY_LINK = "SELECT DISTINCT ?link WHERE { { ?link ?p ?o } UNION { ?s ?p ?link } }";
 
     private final SparqlWriter writer;
-    private final LinkPlanCompiler planCompiler = new LinkPlanCompiler();
+
     private final @Nullable LeaderQuery leaders;
     private final List<GuardWriter.GuardText> guards;
     private final String leaderHead;
@@ -47,7 +47,7 @@ public final class DemandCompiler {
         ScopeAnalysis analysis = new ScopeAnalysis(query, seedNodes, candidate == null ? null : candidate.key());
         List<Guard> built = GuardBuilder.buildGuards(analysis, seedNodes);
         writer = new SparqlWriter(query);
-        GuardWriter guardWriter = new GuardWriter(analysis.getTable(), writer, planCompiler);
+        GuardWriter guardWriter = new GuardWriter(analysis.getTable(), writer);
         requireShortText(built.stream().mapToLong(guardWriter::measureGuard).sum());
         guards = built.stream().map(guardWriter::formatGuard).toList();
         leaders = guards.stream().anyMatch(guard -> guard.key() != null) ? candidate : null;
@@ -124,7 +124,7 @@ public final class DemandCompiler {
     /** Repeated links are harmless, but the scheduler counts the rows that have a key. */
     private QueryPlan compileLinkPlan(Predicate<GuardWriter.GuardText> isIncluded) {
         String keyedUnion = formatUnion(isIncluded.and(guard -> guard.key() != null));
-        return planCompiler.compilePlan(writer.addPrologue("SELECT ?link ?linkKey ?linkSource ?linkGuard { "
+        return QueryPlan.compileAuxiliary(writer.addPrologue("SELECT ?link ?linkKey ?linkSource ?linkGuard { "
                 + formatUnion(isIncluded.and(guard -> guard.key() == null))
                 + (leaders == null ? "" : " UNION { SELECT DISTINCT * { " + keyedUnion + " } }") + " }"));
     }

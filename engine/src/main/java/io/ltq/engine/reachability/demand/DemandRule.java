@@ -1,6 +1,10 @@
 package io.ltq.engine.reachability.demand;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.engine.evaluation.QueryPlan;
+import io.ltq.engine.evaluation.syntax.Placeholders;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +40,29 @@ public record DemandRule(
      * How to compute the threshold: it is column {@code keyColumn} of row {@code rowCount}, the last, of {@code leaderPlan}.
      */
     public record TopK(QueryPlan leaderPlan, int keyColumn, boolean isDescending, int rowCount) {}
+
+    /** Returns these guards for the IRIs of one query. Requires a link plan. */
+    public DemandRule bindPlaceholders(Placeholders placeholders) {
+        Map<Node, CertainLinks> boundLinks = new LinkedHashMap<>();
+        certainLinks.forEach((key, links) -> boundLinks.put(placeholders.bindNode(key), links));
+        return new DemandRule(
+                placeholders.bindTexts(linkQueries),
+                requireNonNull(linkPlan).bindPlaceholders(placeholders),
+                backwardGuards == null
+                        ? null
+                        : new BackwardGuards(
+                                backwardGuards.linkPlan().bindPlaceholders(placeholders),
+                                backwardGuards.linkPredicates()),
+                topK == null
+                        ? null
+                        : new TopK(
+                                topK.leaderPlan().bindPlaceholders(placeholders),
+                                topK.keyColumn(),
+                                topK.isDescending(),
+                                topK.rowCount()),
+                boundLinks,
+                placeholders.bindTexts(description));
+    }
 
     /** Returns the link queries of an execution in which NOW() is {@code nowEpochMillis}. */
     public List<String> formatLinkQueries(long nowEpochMillis) {

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.apache.jena.graph.Node;
 import org.apache.jena.sparql.core.Var;
@@ -20,7 +19,7 @@ final class GuardWriter {
     /**
      * A guard as text, without its threshold.
      *
-     * @param reducedLines an equivalent form for the {@link LinkPlanCompiler}, which is cheaper to evaluate incrementally
+     * @param reducedLines an equivalent form for the link plan, which is cheaper to evaluate incrementally
      * @param key the variable that the threshold restricts, or null
      * @param isKeyListed whether the key comes from the listing, and is unbound where that has none
      * @param linkPredicate the predicate of a pattern whose subject is the link, or null
@@ -35,14 +34,11 @@ final class GuardWriter {
 
     private final ConditionTable table;
     private final SparqlWriter writer;
-    private final LinkPlanCompiler planCompiler;
     private final Map<Integer, String> textsById = new HashMap<>();
-    private final Map<Integer, String> planTextsById = new HashMap<>();
 
-    GuardWriter(ConditionTable table, SparqlWriter writer, LinkPlanCompiler planCompiler) {
+    GuardWriter(ConditionTable table, SparqlWriter writer) {
         this.table = table;
         this.writer = writer;
-        this.planCompiler = planCompiler;
     }
 
     /** Returns about the number of characters of {@code guard}. It writes each condition once, whatever its uses. */
@@ -67,18 +63,18 @@ final class GuardWriter {
         if (listing != null) {
             connected.clear(listing.linkPattern());
         }
-        List<String> lines = new ArrayList<>(formatConditions(connected, this::formatCondition));
+        List<String> lines = new ArrayList<>(formatConditions(connected));
         List<String> reducedLines = formatReduced(guard, connected);
         if (listing != null) {
-            lines.addAll(formatListing(listing, this::formatCondition));
-            reducedLines.addAll(formatListing(listing, this::formatPlanCondition));
+            List<String> listingLines = formatListing(listing);
+            lines.addAll(listingLines);
+            reducedLines.addAll(listingLines);
         }
         while (!remaining.isEmpty()) {
             BitSet component = removeFirstComponent(remaining);
-            lines.add("FILTER EXISTS " + formatGroup(component, this::formatCondition));
+            lines.add("FILTER EXISTS " + formatGroup(component));
             // The variable is unbound there, so this has at most one row, and joins without storing the links.
-            reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " "
-                    + formatGroup(component, this::formatPlanCondition) + " }");
+            reducedLines.add("{ SELECT DISTINCT " + VariableScope.LINK_THRESHOLD + " " + formatGroup(component) + " }");
         }
         boolean isKeyListed = key != null && !guard.conditions().get(thresholdId);
         return new GuardText(guard.link(), lines, reducedLines, key, isKeyListed, findLinkPredicate(guard));
@@ -121,13 +117,10 @@ final class GuardWriter {
                         .filter(otherVariables::contains)
                         .map(Var::toString)
                         .sorted()
-                        .collect(Collectors.joining(
-                                " ",
-                                "{ SELECT DISTINCT ",
-                                " " + formatGroup(component, this::formatPlanCondition) + " }")));
+                        .collect(Collectors.joining(" ", "{ SELECT DISTINCT ", " " + formatGroup(component) + " }")));
             }
         }
-        lines.addAll(formatConditions(unreduced, this::formatPlanCondition));
+        lines.addAll(formatConditions(unreduced));
         return lines;
     }
 
@@ -159,46 +152,41 @@ final class GuardWriter {
     }
 
     /** A document is read as a whole, so these OPTIONALs are monotone in the set of documents. */
-    private List<String> formatListing(Guard.Listing listing, IntFunction<String> formatter) {
+    private List<String> formatListing(Guard.Listing listing) {
         List<String> lines = new ArrayList<>();
         BitSet properties = ConditionTable.selectIds(listing.conditions(), id -> !table.isFilter(id));
         List<Node> values = properties.stream()
                 .mapToObj(id -> ((Condition.Pattern) table.getCondition(id)).getObject())
                 .toList();
         lines.add(properties.stream()
-                .mapToObj(id -> " OPTIONAL { " + formatter.apply(id) + " }")
+                .mapToObj(id -> " OPTIONAL { " + formatCondition(id) + " }")
                 .collect(Collectors.joining(
                         "",
-                        "GRAPH " + VariableScope.LINK_SOURCE + " { " + formatter.apply(listing.linkPattern()),
+                        "GRAPH " + VariableScope.LINK_SOURCE + " { " + formatCondition(listing.linkPattern()),
                         " }")));
         listing.conditions().stream()
                 .filter(id -> table.getCondition(id) instanceof Condition.Filter)
                 .forEach(id -> lines.add(values.stream()
                         .filter(table.getVariables(id)::contains)
                         .map(value -> "!BOUND(" + value + ") || ")
-                        .collect(Collectors.joining("", "FILTER (", formatter.apply(id) + ")"))));
+                        .collect(Collectors.joining("", "FILTER (", formatCondition(id) + ")"))));
         return lines;
     }
 
-    private String formatGroup(BitSet ids, IntFunction<String> formatter) {
-        return "{ " + String.join(" ", formatConditions(ids, formatter)) + " }";
+    private String formatGroup(BitSet ids) {
+        return "{ " + String.join(" ", formatConditions(ids)) + " }";
     }
 
-    private List<String> formatConditions(BitSet ids, IntFunction<String> formatter) {
+    private List<String> formatConditions(BitSet ids) {
         return ids.stream()
                 .filter(id -> !(table.getCondition(id) instanceof Condition.Threshold))
-                .mapToObj(id -> (table.isFilter(id) ? "FILTER " : "") + formatter.apply(id))
+                .mapToObj(id -> (table.isFilter(id) ? "FILTER " : "") + formatCondition(id))
                 .distinct()
                 .toList();
     }
 
     private String formatCondition(int id) {
         return textsById.computeIfAbsent(id, unused -> writeCondition(table.getCondition(id)));
-    }
-
-    private String formatPlanCondition(int id) {
-        return planTextsById.computeIfAbsent(
-                id, unused -> writeCondition(planCompiler.insertPlaceholders(table.getCondition(id))));
     }
 
     private String writeCondition(Condition condition) {
