@@ -24,10 +24,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -48,6 +51,7 @@ abstract class LoopbackFixture {
     private PodFetcher fetcher;
 
     final List<String> resolvedHosts = new CopyOnWriteArrayList<>();
+    final Map<String, List<InetAddress>> addressesByHost = new ConcurrentHashMap<>();
     final List<FetchSession> sessions = new CopyOnWriteArrayList<>();
     FetchConfig config = FetchConfig.DEFAULT;
     SendAuthority authority = SendAuthority.EXCLUSIVE;
@@ -144,7 +148,7 @@ abstract class LoopbackFixture {
                 List.of());
     }
 
-    /** Every host name resolves to the loopback address. */
+    /** A host name resolves to 127.0.0.1 unless {@link #addressesByHost} has it. */
     PodFetcher getFetcher() {
         if (fetcher == null) {
             fetcher = new PodFetcher(config, () -> policy, authority, group, timeSource, eventLoop -> host -> {
@@ -152,7 +156,8 @@ abstract class LoopbackFixture {
                 Executor resolverExecutor = resolverDelayMs == 0
                         ? Runnable::run
                         : task -> eventLoop.schedule(task, resolverDelayMs, MILLISECONDS);
-                return CompletableFuture.supplyAsync(() -> List.of(NetUtil.LOCALHOST4), resolverExecutor);
+                return CompletableFuture.supplyAsync(
+                        () -> addressesByHost.getOrDefault(host, List.of(NetUtil.LOCALHOST4)), resolverExecutor);
             });
         }
         return fetcher;

@@ -35,7 +35,10 @@ import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,8 +55,15 @@ final class TestServer implements AutoCloseable {
         HTTP_2
     }
 
-    /** A received request. Closing its context closes the HTTP/1.1 connection or resets the HTTP/2 stream. */
-    record Call(String path, HttpHeaders headers, String body, long arrivalNanos, ChannelHandlerContext context) {
+    /** A received request. Closing its context closes the HTTP/1.1 connection or resets the HTTP/2 stream.
+     * {@code serverName} is that of the TLS handshake, and empty without TLS. */
+    record Call(
+            String path,
+            HttpHeaders headers,
+            String body,
+            long arrivalNanos,
+            String serverName,
+            ChannelHandlerContext context) {
         void sendTurtle(String... fields) {
             sendResponse(200, TURTLE.getBytes(UTF_8), fields);
         }
@@ -191,6 +201,14 @@ final class TestServer implements AutoCloseable {
         channel.pipeline().addLast(codec, new HttpObjectAggregator(65_536), new CallHandler());
     }
 
+    private static String getServerName(Channel channel) {
+        Channel connection = channel instanceof Http2StreamChannel stream ? stream.parent() : channel;
+        SslHandler tls = connection.pipeline().get(SslHandler.class);
+        return tls == null
+                ? ""
+                : String.valueOf(SSL.getSniHostname(((ReferenceCountedOpenSslEngine) tls.engine()).sslPointer()));
+    }
+
     /** The HTTP/2 preface starts with PRI, and a request with GET. */
     private final class ProtocolDetector extends ByteToMessageDecoder {
         @Override
@@ -205,7 +223,12 @@ final class TestServer implements AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
             Call call = new Call(
-                    request.uri(), request.headers(), request.content().toString(UTF_8), System.nanoTime(), context);
+                    request.uri(),
+                    request.headers(),
+                    request.content().toString(UTF_8),
+                    System.nanoTime(),
+                    getServerName(context.channel()),
+                    context);
             calls.add(call);
             handler.accept(call);
         }

@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.TestServer.Protocol;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.internal.tcnative.SSL;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.time.Duration;
@@ -55,9 +52,6 @@ class TlsHostNameTest extends LoopbackFixture {
     }
 
     private static void sendRequestedServerName(TestServer.Call call) {
-        ReferenceCountedOpenSslEngine engine = (ReferenceCountedOpenSslEngine)
-                call.getConnection().pipeline().get(SslHandler.class).engine();
-        call.sendResponse(
-                200, String.valueOf(SSL.getSniHostname(engine.sslPointer())).getBytes(UTF_8));
+        call.sendResponse(200, call.serverName().getBytes(UTF_8));
     }
 }

@@ -59,7 +59,7 @@ final class AcceptProbe {
             if (entries.isEmpty() || nowNanos - entries.iterator().next().sentNanos < SURPLUS_IDLE_NANOS) {
                 return;
             }
-            probe = new ReadProbe(pool.client, pool.rules);
+            probe = new ReadProbe(pool.client, pool.endpoint);
             startNanos = nowNanos;
         }
         if (probe.hasRoundTripSince(startNanos)) {

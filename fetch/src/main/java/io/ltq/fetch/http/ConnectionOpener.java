@@ -125,7 +125,9 @@ final class ConnectionOpener {
         void startConnecting() {
             scheduleCheck(getReplacementDelayNanos(startNanos));
             CompletableFuture<Channel> channel = client.connector.openChannel(
-                    pool.rules, pool.http1Only ? TlsContexts.HTTP_1_ONLY : TlsContexts.HTTP_2_OR_1, this::recordStep);
+                    pool.endpoint,
+                    pool.http1Only ? TlsContexts.HTTP_1_ONLY : TlsContexts.HTTP_2_OR_1,
+                    this::recordStep);
             pendingStep = channel;
             channel.thenCompose(this::startProtocol).whenComplete(this::endAttempt);
         }
@@ -225,6 +227,9 @@ final class ConnectionOpener {
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
             client.resources.connectionHistory.recordFailure(pool.rules, error);
+            if (pool.tryStopSharing()) {
+                return;
+            }
             if (error instanceof TimeoutException) {
                 lastFailureNanos = nowNanos;
             } else if (error instanceof ChannelException

@@ -16,6 +16,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Establishes every outgoing connection: DNS, the address guard, TCP and TLS. It connects to the very address that it
@@ -61,21 +63,15 @@ public final class Connector implements AutoCloseable {
      * loop; completing it earlier, on that loop, abandons the attempt. {@code stepListener} runs at the start of the TCP
      * handshake and of the TLS handshake.
      */
-    CompletableFuture<Channel> openChannel(OriginRules rules, List<String> protocols, Runnable stepListener) {
-        Attempt attempt = new Attempt(Origin.parse(rules.origin()), protocols, stepListener);
-        if (rules.blocked()) {
-            return CompletableFuture.failedFuture(new BlockedAddressException(rules));
-        }
-        resolveHost(attempt.origin.host()).whenComplete((addresses, error) -> {
+    CompletableFuture<Channel> openChannel(Endpoint endpoint, List<String> protocols, Runnable stepListener) {
+        SharedServer server = endpoint.server();
+        Attempt attempt = new Attempt(Origin.parse(endpoint.rules().origin()), server, protocols, stepListener);
+        CompletableFuture<List<InetAddress>> lookup = server == null
+                ? resolvePermittedAddresses(endpoint.rules())
+                : CompletableFuture.completedFuture(List.of(server.address));
+        lookup.whenComplete((permitted, error) -> {
             if (error != null) {
                 attempt.result.completeExceptionally(error);
-                return;
-            }
-            List<InetAddress> permitted = rules.allowed()
-                    ? addresses
-                    : addresses.stream().filter(AddressGuard::isPublic).toList();
-            if (permitted.isEmpty()) {
-                attempt.result.completeExceptionally(new BlockedAddressException(rules));
             } else {
                 attempt.connectToFirst(permitted);
                 // Netty sends the SYN in a task, which can wait long on a busy loop.
@@ -83,6 +79,37 @@ public final class Connector implements AutoCloseable {
             }
         });
         return attempt.result;
+    }
+
+    /** Returns the addresses of the host of {@code rules} to which the policy and the address guard permit a connection. */
+    CompletableFuture<List<InetAddress>> resolvePermittedAddresses(OriginRules rules) {
+        if (rules.blocked()) {
+            return CompletableFuture.failedFuture(new BlockedAddressException(rules));
+        }
+        CompletableFuture<List<InetAddress>> result = new CompletableFuture<>();
+        resolveHost(Origin.parse(rules.origin()).host()).whenComplete((addresses, error) -> {
+            if (error != null) {
+                result.completeExceptionally(error);
+                return;
+            }
+            List<InetAddress> permitted = rules.allowed()
+                    ? addresses
+                    : addresses.stream().filter(AddressGuard::isPublic).toList();
+            if (permitted.isEmpty()) {
+                result.completeExceptionally(new BlockedAddressException(rules));
+            } else {
+                result.complete(permitted);
+            }
+        });
+        return result;
+    }
+
+    /** Returns whether {@code channel} speaks HTTP/2 with a certificate for all hosts that differ from {@code host} in the first label. */
+    static boolean isShareable(Channel channel, String host) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return tls != null
+                && ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol())
+                && IrregularHostNames.hasWildcardName(tls.engine(), host);
     }
 
     @Override
@@ -102,10 +129,12 @@ public final class Connector implements AutoCloseable {
     private final class Attempt {
         final CompletableFuture<Channel> result = new CompletableFuture<>();
         final Origin origin;
+        final @Nullable SharedServer server;
         final List<String> protocols;
         final Runnable stepListener;
 
-        Attempt(Origin origin, List<String> protocols, Runnable stepListener) {
+        Attempt(Origin origin, @Nullable SharedServer server, List<String> protocols, Runnable stepListener) {
+            this.server = server;
             this.origin = origin;
             this.protocols = protocols;
             this.stepListener = stepListener;
@@ -147,14 +176,13 @@ public final class Connector implements AutoCloseable {
                 result.complete(channel);
                 return;
             }
-            SslHandler tls = resources
-                    .tlsContexts
-                    .getContext(protocols)
-                    .newHandler(channel.alloc(), origin.host(), origin.port());
+            String serverName = server == null ? origin.host() : server.serverName;
+            SslHandler tls =
+                    resources.tlsContexts.getContext(protocols).newHandler(channel.alloc(), serverName, origin.port());
             tls.setHandshakeTimeoutMillis(0);
-            boolean hasIrregularName = IrregularHostNames.isIrregular(origin.host());
+            boolean hasIrregularName = IrregularHostNames.isIrregular(serverName);
             if (hasIrregularName) {
-                IrregularHostNames.configureEngine(tls.engine(), origin.host());
+                IrregularHostNames.configureEngine(tls.engine(), serverName);
             }
             ChannelHandler errorHandler = new ChannelInboundHandlerAdapter() {
                 @Override
@@ -171,7 +199,10 @@ public final class Connector implements AutoCloseable {
                 }
                 try {
                     if (hasIrregularName) {
-                        IrregularHostNames.verifyCertificateName(tls.engine(), origin.host());
+                        IrregularHostNames.verifyCertificateName(tls.engine(), serverName);
+                    }
+                    if (server != null && !isShareable(channel, serverName)) {
+                        throw new SSLException("The server offers no HTTP/2 or no wildcard certificate");
                     }
                     channel.pipeline().remove(errorHandler);
                     result.complete(channel);

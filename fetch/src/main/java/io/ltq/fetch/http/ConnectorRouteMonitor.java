@@ -39,8 +39,8 @@ public final class ConnectorRouteMonitor implements RouteMonitor {
     }
 
     private CompletableFuture<Channel> openChannel(String origin) {
-        CompletableFuture<Channel> opening =
-                connector.openChannel(locatorSupplier.get().getRules(origin), TlsContexts.HTTP_2_OR_1, () -> {});
+        CompletableFuture<Channel> opening = connector.openChannel(
+                new Endpoint(locatorSupplier.get().getRules(origin), null), TlsContexts.HTTP_2_OR_1, () -> {});
         connector.eventLoop.schedule(() -> opening.cancel(false), SILENCE_NANOS, NANOSECONDS);
         return opening;
     }

@@ -5,7 +5,6 @@ import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 import static io.ltq.fetch.SendAuthority.WINDOW_NANOS;
 
-import io.ltq.fetch.pod.OriginRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ final class HeldExchanges {
     /** Silence counts from the replacement of the first probe, whose packets a change of route may have dropped. */
     private static final long TOLERATED_SILENCE_NANOS = SILENCE_NANOS + TRANSIT_NANOS;
 
-    final OriginRules rules;
+    final Endpoint endpoint;
     private final PodHttpClient client;
     private final long startNanos;
     private final List<Exchange> exchanges = new ArrayList<>();
@@ -33,9 +32,9 @@ final class HeldExchanges {
     private long lastReviewNanos;
     private long releaseNanos = NEVER;
 
-    HeldExchanges(PodHttpClient client, OriginRules rules) {
+    HeldExchanges(PodHttpClient client, Endpoint endpoint) {
         this.client = client;
-        this.rules = rules;
+        this.endpoint = endpoint;
         startNanos = client.clock.getNanos();
     }
 
@@ -58,7 +57,7 @@ final class HeldExchanges {
         long silenceNanos = measureSilenceNanos(nowNanos);
         lastReviewNanos = nowNanos;
         if (releaseNanos != NEVER && nowNanos >= releaseNanos) {
-            candidates.forEach(client::addToPool);
+            candidates.forEach(exchange -> client.addToPool(exchange, endpoint.server()));
             return false;
         }
         candidates.stream()
@@ -71,7 +70,7 @@ final class HeldExchanges {
         }
         lastHeldNanos = nowNanos;
         if (releaseNanos == NEVER) {
-            probe = probe == null ? new ReadProbe(client, rules) : probe;
+            probe = probe == null ? new ReadProbe(client, endpoint) : probe;
             probe.continueProbing(nowNanos);
         }
         return true;
@@ -86,7 +85,7 @@ final class HeldExchanges {
 
     /** After a probe's error the exchanges are released too, so that their own connection attempt reports the cause. */
     private boolean hasServerReacted() {
-        return client.hasRecentResponse(rules)
+        return client.hasRecentResponse(endpoint)
                 || (probe != null && (probe.hasRoundTripSince(startNanos) || probe.hasConnectError()));
     }
 

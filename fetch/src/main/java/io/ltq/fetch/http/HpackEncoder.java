@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.ltq.fetch.http.HeaderField.Name;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes request heads (RFC 7541) without hashing or Huffman-coding a token: the dynamic table is searched by object
@@ -31,7 +33,8 @@ final class HpackEncoder {
     private static final int LITERAL_WITHOUT_INDEXING = 0;
 
     private final int schemeIndex;
-    private final HeaderField authority;
+    /** Null if it is each URL's own, which is then not indexed: it would evict tokens and lengthen the search. */
+    private final @Nullable HeaderField authority;
     /** Oldest first. */
     private final List<HeaderField> table = new ArrayList<>();
 
@@ -39,7 +42,7 @@ final class HpackEncoder {
     private int capacityBytes = DEFAULT_TABLE_BYTES;
     private boolean capacityChanged;
 
-    HpackEncoder(boolean secure, HeaderField authority) {
+    HpackEncoder(boolean secure, @Nullable HeaderField authority) {
         this.schemeIndex = secure ? SCHEME_HTTPS_INDEX : SCHEME_HTTP_INDEX;
         this.authority = authority;
     }
@@ -65,7 +68,14 @@ final class HpackEncoder {
         boolean isGrant = TokenGrant.isRequestedBy(url);
         output.writeByte(INDEXED | (isGrant ? METHOD_POST_INDEX : METHOD_GET_INDEX))
                 .writeByte(INDEXED | schemeIndex);
-        encodeField(authority, output);
+        if (authority == null) {
+            int hostStart = "https://".length();
+            output.writeByte(LITERAL_WITHOUT_INDEXING | Name.AUTHORITY.staticIndex);
+            writeInteger(0, 7, url.pathStart() - hostStart, output);
+            ByteBufUtil.writeUtf8(output, url.text(), hostStart, url.pathStart());
+        } else {
+            encodeField(authority, output);
+        }
         output.writeByte(LITERAL_WITHOUT_INDEXING | PATH_INDEX);
         writeInteger(0, 7, url.text().length() - url.pathStart(), output);
         PodHttpClient.writeTarget(url, output);

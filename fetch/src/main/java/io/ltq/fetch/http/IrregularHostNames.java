@@ -38,20 +38,27 @@ final class IrregularHostNames {
 
     /** Requires a DNS name that equals {@code host}, or has a wildcard for its first label and two more labels (RFC 9525, section 6.3). */
     static void verifyCertificateName(SSLEngine engine, String host) throws SSLException {
+        if (!hasName(engine, host) && !hasWildcardName(engine, host)) {
+            throw new SSLException(new CertificateException("No subject alternative DNS name matches " + host));
+        }
+    }
+
+    /** Returns whether the server's certificate has a wildcard for the first label of {@code host}, before two more labels. */
+    static boolean hasWildcardName(SSLEngine engine, String host) {
         String parentDomain = host.substring(host.indexOf('.') + 1);
-        String wildcardName = parentDomain.contains(".") ? "*." + parentDomain : host;
+        return parentDomain.contains(".") && hasName(engine, "*." + parentDomain);
+    }
+
+    private static boolean hasName(SSLEngine engine, String expectedName) {
         try {
             Collection<List<?>> names =
                     ((X509Certificate) engine.getSession().getPeerCertificates()[0]).getSubjectAlternativeNames();
-            if (names == null
-                    || names.stream()
+            return names != null
+                    && names.stream()
                             .filter(name -> DNS_NAME_TYPE.equals(name.get(0)))
-                            .map(name -> (String) name.get(1))
-                            .noneMatch(name -> name.equalsIgnoreCase(host) || name.equalsIgnoreCase(wildcardName))) {
-                throw new CertificateException("No subject alternative DNS name matches " + host);
-            }
-        } catch (CertificateException e) {
-            throw new SSLException(e);
+                            .anyMatch(name -> expectedName.equalsIgnoreCase((String) name.get(1)));
+        } catch (CertificateException | SSLException e) {
+            return false;
         }
     }
 }

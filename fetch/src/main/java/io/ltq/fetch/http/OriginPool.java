@@ -11,7 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One origin's connections and the exchanges that wait for one. An exchange is not bound to a connection attempt: it
+ * One {@link Endpoint}'s connections and the exchanges that wait for one. An exchange is not bound to a connection attempt: it
  * takes whichever connection is available first.
  *
  * <p>A request that might make an HTTP/2 server end a shared connection moves to the origin's exclusive pool, whose connections
@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OriginPool {
     final PodHttpClient client;
+    final Endpoint endpoint;
     final OriginRules rules;
     final Origin origin;
-    final HeaderField authority;
+    /** Null if the connections serve several hosts. */
+    final @Nullable HeaderField authority;
+
     final byte[] http1CommonHead;
     final OriginEvidence evidence;
     final ExchangeQueue queue = new ExchangeQueue();
@@ -52,15 +55,17 @@ final class OriginPool {
 
     private boolean dispatchRequested;
 
-    OriginPool(PodHttpClient client, OriginRules rules, boolean http1Only, @Nullable OriginPool sharedPool) {
+    OriginPool(PodHttpClient client, Endpoint endpoint, boolean http1Only, @Nullable OriginPool sharedPool) {
         this.http1Only = http1Only;
         this.sharedPool = sharedPool;
         limits = sharedPool == null ? new ServerLimits() : sharedPool.limits;
         this.client = client;
-        this.rules = rules;
+        this.endpoint = endpoint;
+        rules = endpoint.rules();
         origin = Origin.parse(rules.origin());
-        authority = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
-        http1CommonHead = Http1Connection.encodeCommonHead(authority);
+        HeaderField host = new HeaderField(HeaderField.Name.AUTHORITY, origin.authority());
+        authority = endpoint.server() == null ? host : null;
+        http1CommonHead = Http1Connection.encodeCommonHead(host);
         multiplexed = !isExclusive() && mayUseHttp2();
         evidence = new OriginEvidence(client.congestion);
         opener = new ConnectionOpener(this, client);
@@ -86,6 +91,29 @@ final class OriginPool {
         return !http1Only && (origin.secure() || rules.http2PriorKnowledge());
     }
 
+    boolean servesSeveralHosts() {
+        return authority == null;
+    }
+
+    /** Returns the rules of the host of {@code exchange}, which is in this pool. That usually saves the cache misses on it. */
+    OriginRules getHostRules(Exchange exchange) {
+        return servesSeveralHosts() ? exchange.getRules() : rules;
+    }
+
+    /** Reacts to a failed attempt. If it leaves a shared server without a connection, each host tries its own addresses and name. */
+    boolean tryStopSharing() {
+        SharedServer server = endpoint.server();
+        if (server == null || establishedCount > 0) {
+            return false;
+        }
+        server.stopSharing(client.clock.getNanos());
+        queue.retainExchanges(exchange -> {
+            client.submitToServer(exchange, null);
+            return false;
+        });
+        return true;
+    }
+
     boolean isMultiplexed() {
         return multiplexed;
     }
@@ -105,7 +133,7 @@ final class OriginPool {
             return true;
         }
         if (exclusivePool == null) {
-            exclusivePool = new OriginPool(client, rules, false, this);
+            exclusivePool = new OriginPool(client, endpoint, false, this);
         }
         exclusivePool.addExchange(exchange);
         return true;
@@ -247,6 +275,9 @@ final class OriginPool {
         establishedCount++;
         updateConnection(connection, true, true);
         client.addConnection(connection);
+        if (multiplexed && !servesSeveralHosts() && !connection.isClosed()) {
+            client.sharing.offerConnection(rules, connection.channel);
+        }
         if (!connection.isClosed()) {
             queue.sendFirstRequests(connection);
         }

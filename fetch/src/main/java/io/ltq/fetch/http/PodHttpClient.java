@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connection pools of one event loop, to which it is confined. Submitting an exchange never writes or calls back;
@@ -54,16 +55,18 @@ public final class PodHttpClient implements AutoCloseable {
     final CongestionDetector congestion = new CongestionDetector();
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
     final LargeTransfers largeTransfers = new LargeTransfers(this);
+    final ConnectionSharing sharing = new ConnectionSharing(this);
     final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
 
     private final Map<OriginRules, OriginPool> pools = new HashMap<>();
     private final Map<OriginRules, OriginPool> http1OnlyPools = new HashMap<>();
+    private final Map<SharedServer, OriginPool> poolsByServer = new HashMap<>();
     /** Separate from the pools, which are removed with their last connection. */
-    private final Map<OriginRules, UnreadRequests> unreadRequests = new LinkedHashMap<>();
+    private final Map<Endpoint, UnreadRequests> unreadRequests = new LinkedHashMap<>();
 
     private final Map<String, UnansweredRequests> unansweredByOrigin = new LinkedHashMap<>();
-    private final Map<OriginRules, HeldExchanges> heldExchanges = new LinkedHashMap<>();
+    private final Map<Endpoint, HeldExchanges> heldExchanges = new LinkedHashMap<>();
 
     private final ArrayDeque<OriginPool> unbatchedPools = new ArrayDeque<>();
     private final ArrayDeque<OriginPool> batchingPools = new ArrayDeque<>();
@@ -116,27 +119,38 @@ public final class PodHttpClient implements AutoCloseable {
         if (exchange.getUrl().representation() == Representation.LISTED_ISSUER_METADATA) {
             resources.connectionHistory.addListedIssuerOrigin(rules.origin());
         }
-        if (exchange.followsFormerOwner() && (heldExchanges.containsKey(rules) || !hasRecentResponse(rules))) {
+        sharing.routeExchange(exchange);
+    }
+
+    /** Sends {@code exchange} over the connections of {@code server}, or if that is null over those of its own host. */
+    void submitToServer(Exchange exchange, @Nullable SharedServer server) {
+        Endpoint endpoint = exchange.followsFormerOwner() ? Endpoint.of(exchange, server) : null;
+        if (endpoint != null && (heldExchanges.containsKey(endpoint) || !hasRecentResponse(endpoint))) {
             heldExchanges
-                    .computeIfAbsent(rules, key -> new HeldExchanges(this, key))
+                    .computeIfAbsent(endpoint, key -> new HeldExchanges(this, key))
                     .addExchange(exchange);
         } else {
-            addToPool(exchange);
+            addToPool(exchange, server);
         }
     }
 
     /** A former owner's last write precedes such a response, because its successor's permits follow that write by longer. */
-    boolean hasRecentResponse(OriginRules rules) {
-        OriginPool pool = pools.get(rules);
+    boolean hasRecentResponse(Endpoint endpoint) {
+        OriginPool pool =
+                endpoint.server() == null ? pools.get(endpoint.rules()) : poolsByServer.get(endpoint.server());
         return pool != null && pool.evidence.hasResponseWithin(SendAuthority.FORWARDING_BOUND_NANOS, clock.getNanos());
     }
 
-    void addToPool(Exchange exchange) {
+    void addToPool(Exchange exchange, @Nullable SharedServer server) {
         Map<OriginRules, OriginPool> poolsByRules = getPools(exchange.requiresHttp1());
-        OriginPool pool = poolsByRules.get(exchange.getRules());
+        OriginPool pool = server == null ? poolsByRules.get(exchange.getRules()) : poolsByServer.get(server);
         if (pool == null) {
-            pool = new OriginPool(this, exchange.getRules(), exchange.requiresHttp1(), null);
-            poolsByRules.put(pool.rules, pool);
+            pool = new OriginPool(this, Endpoint.of(exchange, server), exchange.requiresHttp1(), null);
+            if (server == null) {
+                poolsByRules.put(pool.rules, pool);
+            } else {
+                poolsByServer.put(server, pool);
+            }
             backlogMonitor.addPool(pool);
         }
         pool.addExchange(exchange);
@@ -273,12 +287,13 @@ public final class PodHttpClient implements AutoCloseable {
 
     void removePool(OriginPool pool) {
         getPools(pool.http1Only).remove(pool.rules, pool);
+        poolsByServer.remove(pool.endpoint.server(), pool);
         waitingPools.remove(pool);
         backlogMonitor.removePool(pool);
     }
 
-    UnreadRequests getUnreadRequests(OriginRules rules) {
-        return unreadRequests.computeIfAbsent(rules, key -> new UnreadRequests(this, key));
+    UnreadRequests getUnreadRequests(Endpoint endpoint) {
+        return unreadRequests.computeIfAbsent(endpoint, key -> new UnreadRequests(this, key));
     }
 
     UnansweredRequests getUnansweredRequests(OriginRules rules) {
@@ -320,16 +335,17 @@ public final class PodHttpClient implements AutoCloseable {
             monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
             for (UnreadRequests requests : List.copyOf(unreadRequests.values())) {
                 if (!requests.reviewEntries(clock.getNanos())) {
-                    unreadRequests.remove(requests.rules);
+                    unreadRequests.remove(requests.endpoint);
                 }
             }
             unansweredByOrigin.values().removeIf(requests -> !requests.reviewRequests(clock.getNanos()));
             for (HeldExchanges held : List.copyOf(heldExchanges.values())) {
                 if (!held.reviewExchanges(clock.getNanos())) {
-                    heldExchanges.remove(held.rules);
+                    heldExchanges.remove(held.endpoint);
                 }
             }
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
+            sharing.removeExpiredEntries(clock.getNanos());
             backlogMonitor.reviewPools(clock.getNanos());
             expandedPools.removeIf(pool -> !pool.closeExpiredConnections(clock.getNanos()));
         }

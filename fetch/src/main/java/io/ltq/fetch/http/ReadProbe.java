@@ -3,7 +3,6 @@ package io.ltq.fetch.http;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static io.ltq.fetch.FetchTimes.TRANSIT_NANOS;
 
-import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -22,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class ReadProbe extends Evidence {
 
     private final PodHttpClient client;
-    private final OriginRules rules;
+    private final Endpoint endpoint;
     /** Whether the latest probe succeeded. Completing it closes that probe's connection. */
     private CompletableFuture<Boolean> outcome = CompletableFuture.completedFuture(false);
 
@@ -33,9 +32,9 @@ final class ReadProbe extends Evidence {
 
     private boolean connectError;
 
-    ReadProbe(PodHttpClient client, OriginRules rules) {
+    ReadProbe(PodHttpClient client, Endpoint endpoint) {
         this.client = client;
-        this.rules = rules;
+        this.endpoint = endpoint;
     }
 
     /** Starts a probe if the previous one has succeeded or its connection, or the reply after that, has taken too long. */
@@ -84,7 +83,8 @@ final class ReadProbe extends Evidence {
             }
         };
         stepListener.run();
-        CompletableFuture<Channel> opening = client.connector.openChannel(rules, TlsContexts.HTTP_2_OR_1, stepListener);
+        CompletableFuture<Channel> opening =
+                client.connector.openChannel(endpoint, TlsContexts.HTTP_2_OR_1, stepListener);
         outcome = current;
         current.thenAccept(succeeded -> {
             opening.cancel(false);
@@ -96,7 +96,7 @@ final class ReadProbe extends Evidence {
         });
         opening.whenComplete((channel, error) -> {
             if (error != null) {
-                client.resources.connectionHistory.recordFailure(rules, error);
+                client.resources.connectionHistory.recordFailure(endpoint.rules(), error);
                 connectError |= !current.isDone();
                 current.complete(isRefusal(error));
             } else if (channel.pipeline().get(SslHandler.class) != null) {

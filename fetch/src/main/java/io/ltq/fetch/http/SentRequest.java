@@ -112,8 +112,11 @@ abstract class SentRequest implements Exchange.Handle {
 
     void recordBackendResponse() {
         OriginEvidence origin = connection.pool.evidence;
-        origin.latestServedSentNanos = Math.max(origin.latestServedSentNanos, sentNanos);
-        connection.client.recordBackendResponse(connection.pool.rules, sentNanos);
+        // Each host behind a shared proxy may have a backend of its own.
+        if (!connection.pool.servesSeveralHosts()) {
+            origin.latestServedSentNanos = Math.max(origin.latestServedSentNanos, sentNanos);
+        }
+        connection.client.recordBackendResponse(connection.pool.getHostRules(exchange), sentNanos);
     }
 
     /** Adds this to {@link UnansweredRequests} if a proxy may have queued it for a stalled backend, and returns whether it has. */
@@ -126,7 +129,7 @@ abstract class SentRequest implements Exchange.Handle {
             return false;
         }
         held = true;
-        connection.client.getUnansweredRequests(connection.pool.rules).addRequest(this);
+        connection.client.getUnansweredRequests(exchange.getRules()).addRequest(this);
         return true;
     }
 
@@ -212,7 +215,7 @@ abstract class SentRequest implements Exchange.Handle {
             boundArrivalAfterReset(nowNanos, nowNanos);
         } else if (!connection.client.isClosed()) {
             awaitingEvidence = true;
-            connection.client.getUnreadRequests(connection.pool.rules).addRequest(this, evidenceStartNanos);
+            connection.client.getUnreadRequests(connection.pool.endpoint).addRequest(this, evidenceStartNanos);
         }
     }
 }

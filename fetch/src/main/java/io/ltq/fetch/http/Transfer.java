@@ -43,6 +43,15 @@ final class Transfer extends SentRequest {
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
         int status = responseHead.getStatus();
+        if (!ended
+                && connection.pool.rules.provider() != null
+                && connection.client.sharing.isMisdirected(exchange, connection.pool, status)) {
+            boundArrival(0);
+            abortTransfer(new Failure(
+                    Failure.Kind.REFUSED,
+                    "The server answered " + status + " on a connection that several hosts share"));
+            return;
+        }
         recordResponse(status);
         if (ended) {
             closeAfterCancellation();
@@ -224,7 +233,7 @@ final class Transfer extends SentRequest {
                 && tryHoldPermit()) {
             openAfterCancellation = true;
             endWithoutBody();
-            connection.client.getUnansweredRequests(connection.pool.rules).offerTransfer(this);
+            connection.client.getUnansweredRequests(exchange.getRules()).offerTransfer(this);
         } else {
             connection.cancelTransfer(this);
             endWithoutBody();

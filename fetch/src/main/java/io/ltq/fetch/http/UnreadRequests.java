@@ -2,7 +2,6 @@ package io.ltq.fetch.http;
 
 import static io.ltq.fetch.SendAuthority.MAX_SERVER_PAUSE_NANOS;
 
-import io.ltq.fetch.pod.OriginRules;
 import java.util.ArrayDeque;
 
 /**
@@ -24,15 +23,15 @@ final class UnreadRequests {
     private record Entry(SentRequest request, long resetNanos, long evidenceStartNanos) {}
 
     final ReadProbe probe;
-    final OriginRules rules;
+    final Endpoint endpoint;
     private final PodHttpClient client;
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
-    UnreadRequests(PodHttpClient client, OriginRules rules) {
+    UnreadRequests(PodHttpClient client, Endpoint endpoint) {
         this.client = client;
-        this.rules = rules;
-        probe = new ReadProbe(client, rules);
+        this.endpoint = endpoint;
+        probe = new ReadProbe(client, endpoint);
     }
 
     void addRequest(SentRequest request, long evidenceStartNanos) {

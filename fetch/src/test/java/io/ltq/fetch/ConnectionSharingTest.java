@@ -1,0 +1,191 @@
+package io.ltq.fetch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchResult;
+import io.ltq.fetch.TestServer.Call;
+import io.ltq.fetch.TestServer.Protocol;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import io.netty.util.NetUtil;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A provider with a subdomain per pod and a wildcard certificate. Each document's body is its host's first label. */
+class ConnectionSharingTest extends LoopbackFixture {
+    private static final int HOST_COUNT = 100;
+
+    private TestServer server;
+    private int primingCount;
+
+    @Test
+    void readsAllHostsOverFewConnections() throws Exception {
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+        waitUntilShared();
+
+        assertReadsAllHosts("pod");
+
+        assertThat(listCalls("pod")).hasSize(HOST_COUNT).allMatch(ConnectionSharingTest::isShared);
+        assertThat(listCalls("pod").stream().map(Call::getConnection).distinct())
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    /** The proxy chooses a backend by the name in the handshake, and its default backend lacks the pods named "other". */
+    @ParameterizedTest
+    @ValueSource(ints = {421, 404, 403})
+    void repeatsMisdirectedRequestOverOwnConnection(int status) throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (isShared(call) && getHostLabel(call).startsWith("other")) {
+                call.sendStatus(status);
+            } else {
+                sendHostLabel(call);
+            }
+        });
+        waitUntilShared();
+
+        assertReadsAllHosts("other");
+        assertThat(listCalls("other")).anyMatch(ConnectionSharingTest::isShared);
+
+        assertReadsAllHosts("otherlater");
+        assertThat(listCalls("otherlater")).hasSize(HOST_COUNT).noneMatch(ConnectionSharingTest::isShared);
+    }
+
+    @Test
+    void verifiesFewMissingDocumentsOnceServerHasBeenRight() throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (getHostLabel(call).startsWith("missing")) {
+                call.sendStatus(404);
+            } else {
+                sendHostLabel(call);
+            }
+        });
+        waitUntilShared();
+        fetchDocuments(createUrls(HOST_COUNT, index -> getUrl("missing" + index)), null);
+
+        List<FetchResult> results =
+                fetchDocuments(createUrls(HOST_COUNT, index -> getUrl("missinglater" + index)), null);
+
+        assertThat(results).hasOnlyElementsOfType(FetchResult.Absent.class);
+        assertThat(listCalls("missinglater")).hasSizeBetween(HOST_COUNT + 1, HOST_COUNT + 5);
+    }
+
+    @Test
+    void sendsNothingForHostWithOtherAddressOrWithoutPermission() throws Exception {
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+        addressesByHost.put("moved.pods.test", List.of(NetUtil.createInetAddressFromIpAddressString("127.0.0.2")));
+        waitUntilShared();
+
+        assertMissed(fetchDocument(getUrl("moved")), Reason.UNREACHABLE);
+        policy = new FetchPolicy(policy.podPatterns(), List.of(), List.of(), List.of(), false);
+        assertMissed(fetchDocument(getUrl("private")), Reason.BLOCKED_ADDRESS);
+
+        assertThat(listCalls("moved")).isEmpty();
+        assertThat(listCalls("private")).isEmpty();
+    }
+
+    @Test
+    void sharesNothingWithoutPodPattern() throws Exception {
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+        policy = new FetchPolicy(List.of(), policy.allowedOrigins(), List.of(), List.of(), true);
+
+        assertReadsAllHosts("first");
+        assertReadsAllHosts("second");
+
+        assertThat(server.calls).noneMatch(ConnectionSharingTest::isShared);
+    }
+
+    @Test
+    void sharesNothingOverHttp1() throws Exception {
+        startProvider(Protocol.HTTP_1, ConnectionSharingTest::sendHostLabel);
+
+        assertReadsAllHosts("first");
+        assertReadsAllHosts("second");
+
+        assertThat(server.calls).noneMatch(ConnectionSharingTest::isShared);
+    }
+
+    /** Each pod may have its own backend behind the proxy, which keeps the requests while that backend stalls. */
+    @Test
+    void holdsPermitsOfStalledHostWhileOthersAnswer() throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (!getHostLabel(call).equals("stalled")) {
+                sendHostLabel(call);
+            }
+        });
+        waitUntilShared();
+        fetchTimeoutMs = 700;
+
+        for (int round = 0; round < 12; round++) {
+            int firstIndex = 10 * round;
+            startQuery(createUrls(10, index -> getUrl("stalled") + (firstIndex + index)), null);
+            fetchDocuments(createUrls(10, index -> getUrl("pod" + (firstIndex + index))), null);
+            Thread.sleep(300);
+        }
+
+        assertThat(listCalls("stalled"))
+                .allMatch(ConnectionSharingTest::isShared)
+                .hasSizeBetween(1, 10);
+    }
+
+    private void startProvider(Protocol protocol, Consumer<Call> handler) throws Exception {
+        X509Bundle issuer = new CertificateBuilder()
+                .subject("CN=Test CA")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        server = startTlsServer(protocol, issuer, "*.pods.test", handler);
+        List<String> origins = List.of("https://*.pods.test:" + server.getPort());
+        config = new FetchConfig(0, 1000, 1000, Duration.ZERO, Duration.ZERO, List.of(issuer.getCertificate()));
+        policy = new FetchPolicy(origins, origins, List.of(), List.of(), true);
+    }
+
+    /** Reads new hosts until both event loops share their connections. */
+    private void waitUntilShared() {
+        while (server.calls.stream()
+                        .filter(ConnectionSharingTest::isShared)
+                        .map(Call::getConnection)
+                        .distinct()
+                        .count()
+                < 2) {
+            assertThat(primingCount)
+                    .as("hosts read without two shared connections")
+                    .isLessThan(1000);
+            getBodyText(fetchDocument(getUrl("priming" + primingCount++)));
+        }
+    }
+
+    private void assertReadsAllHosts(String prefix) {
+        List<String> labels = createUrls(HOST_COUNT, index -> prefix + index);
+        List<FetchResult> results =
+                fetchDocuments(labels.stream().map(this::getUrl).toList(), null);
+        assertThat(results.stream().map(LoopbackFixture::getBodyText)).containsExactlyElementsOf(labels);
+    }
+
+    private String getUrl(String hostLabel) {
+        return "https://" + hostLabel + ".pods.test:" + server.getPort() + "/doc";
+    }
+
+    private List<Call> listCalls(String labelPrefix) {
+        return server.calls.stream()
+                .filter(call -> getHostLabel(call).startsWith(labelPrefix))
+                .toList();
+    }
+
+    private static void sendHostLabel(Call call) {
+        call.sendResponse(200, getHostLabel(call).getBytes(UTF_8));
+    }
+
+    private static String getHostLabel(Call call) {
+        String host = call.headers().get("host");
+        return host.substring(0, host.indexOf('.'));
+    }
+
+    private static boolean isShared(Call call) {
+        return !call.serverName().startsWith(getHostLabel(call) + ".");
+    }
+}
