@@ -1,19 +1,25 @@
-# The redirect target of a changed URL can be stale
+# The redirect target of a changed URL was stale
 
-**Open,** without an attempt in code. Found by an independent test, run by a model. Script: `answers-changed-redirect-target-stale`.
+Found by an independent test, run by a model. Script: `answers-changed-redirect-target-stale`.
 
-**Cause.** `ChangedDocuments` learns a target from the redirect's response, or from the redirects that `previous` met. If a direct link
-reaches the target earlier, the cache or `previous` supplies it, and a query reads each document once. The script shows three cases: both
+**Cause.** `ChangedDocuments` learned a target from the redirect's response, or from the redirects that `previous` met. If a direct link
+reached the target earlier, the cache or `previous` supplied it, and a query reads each document once. There are three cases: both
 URLs are linked from one document, the changed URL is linked only from its target, and the redirect is newer than `previous`.
-All three pass if `changed` also lists the target.
 
-These options were judged from the code, and none was measured.
+These options were judged from the code.
 
-| Option | Why it was not built |
+| Option | Outcome |
 | --- | --- |
 | Read the target again once the redirect is known | Its rows may have been sent, and no operator retracts a triple |
-| Defer other requests while a changed URL's request is open | It misses the second case, and a slow changed URL delays every pod |
+| Defer other requests while a changed URL's request is open | It misses the second case |
 | Bypass the cache for all documents of a query with `changed` | It misses the third case. Without reuse too, an own post costs a cold traversal instead of two requests |
-| Resolve the redirects of all changed URLs at acceptance, and use no cached, reused or prefetched document until then | It covers all three. But it requests up to 1,000 URLs that the rule may never reach, and one that times out delays the query by `fetchTimeoutMs` |
+| Request all changed URLs at the start, and wait for them | One that times out delays the query by `fetchTimeoutMs`, and 1,000 in one pod by 100 s |
+| The same, but bypass reuse and caches instead of waiting | An own post's first round trip would request whatever the query reaches meanwhile |
+| **Wait for at most 1 s, then bypass** | Chosen. The answer is right at any delay, and the delay is bounded |
 
-The last is the likely fix. It needs a limit on that delay, and a change of the rule that a changed URL is requested only if reached.
+A changed document's later pages and a changed JSON-LD context had the same defect, and take the same path.
+
+**Cost.** A changed URL is requested even if the rule never reaches it. Reused documents give their rows one round trip later. `settled` is no later
+where the changed document lies on the longest chain, as an own post's container does, because that request now leaves first.
+
+**Tests.** `RefreshTest.readsTargetOfNewRedirectPastCachesIfAnotherLinkReachesItFirst` and the three tests after it.

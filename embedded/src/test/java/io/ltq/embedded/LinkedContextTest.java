@@ -69,7 +69,7 @@ class LinkedContextTest {
         DocumentSource source = new DocumentSource() {
             @Override
             public Stream<Body> findBodies(ManifestEntry entry) {
-                return Stream.of(new Body(contentType, body, origin + "/context"));
+                return Stream.of(new Body(contentType, body, origin + "/context", null));
             }
 
             @Override

@@ -3,12 +3,13 @@ package io.ltq.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.engine.rdf.ContextLinks;
+import io.ltq.engine.rdf.ResponseLinks;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.TestServer.Protocol;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,13 +108,13 @@ class RepresentationTest extends LoopbackFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"type, first", ContextLinks.RELATION + ", second"})
+    @CsvSource({"type, first", ResponseLinks.CONTEXT + ", second"})
     void keepsLinkedContextUnlessRevalidationNamesAnother(String relation, String expectedContext) {
         TestServer server = startServer(Protocol.HTTP_1, call -> {
             if (call.headers().contains("if-none-match")) {
                 call.sendResponse(304, new byte[0], "link", "<second>; rel=\"" + relation + "\"");
             } else {
-                String link = "<first>; rel=\"" + ContextLinks.RELATION + "\"";
+                String link = "<first>; rel=\"" + ResponseLinks.CONTEXT + "\"";
                 call.sendResponse(
                         200, new byte[1 << 20], "content-type", "application/json", "etag", "\"1\"", "link", link);
             }
@@ -124,8 +125,28 @@ class RepresentationTest extends LoopbackFixture {
         assertThat(fetchDocument(container + "doc"))
                 .hasFieldOrPropertyWithValue(
                         "contentType",
-                        ContextLinks.replaceUrls("application/json", List.of(container + expectedContext)));
+                        ResponseLinks.replaceTargets(
+                                "application/json", ResponseLinks.CONTEXT, List.of(container + expectedContext)));
         assertThat(server.calls).anyMatch(call -> call.headers().contains("if-none-match"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "<?page=2>; rel=next | ?page=2",
+                "<x>; rel=type, <?page=2#top>; REL=\"last NEXT\" | ?page=2",
+                "<?page=2>; rel=\"next memento\" |",
+                "<?page=2>; rel=next; anchor=\"other\" |",
+                "<next>; rel=prev |",
+                "<mailto:next@pods.test>; rel=next |"
+            })
+    void keepsLinkToNextPage(String link, @Nullable String expectedSuffix) {
+        String url = startServer(Protocol.HTTP_1, call -> call.sendTurtle("link", link))
+                        .getOrigin() + "/a/";
+
+        assertThat(ResponseLinks.findNextPage(((FetchResult.Fetched) fetchDocument(url)).contentType()))
+                .isEqualTo(expectedSuffix == null ? null : url + expectedSuffix);
     }
 
     private FetchResult fetchContext(String url) {

@@ -58,6 +58,7 @@ public final class DemandedUrls {
             if (demandedUrls.add(url)) {
                 pendingUrls.add(Objects.requireNonNullElse(documents.getRedirectTarget(url), url));
                 pendingUrls.addAll(closure.getProfileUrls(url));
+                pendingUrls.addAll(closure.listPages(url));
             }
         }
         return demandedUrls;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentGraphs {
     private final Map<String, Graph> graphs = new LinkedHashMap<>();
     private final Map<String, String> redirects = new HashMap<>();
+    private final Map<String, @Nullable String> nextPages = new HashMap<>();
     private final BodyParser parser;
 
     /** {@code jsonLdContexts} returns the body of a remote JSON-LD context; nothing is loaded from the network. */
@@ -37,6 +38,16 @@ public final class DocumentGraphs {
 
     public void addRedirect(String url, String location) {
         redirects.put(url, location);
+    }
+
+    public void setNextPage(String url, @Nullable String nextPageUrl) {
+        nextPages.put(url, nextPageUrl);
+    }
+
+    /** Returns the page that follows the document at {@code url} after redirects, or null. */
+    @Nullable
+    String getNextPage(String url) {
+        return nextPages.get(resolveRedirects(url));
     }
 
     @Nullable
@@ -65,6 +76,8 @@ public final class DocumentGraphs {
         selection.graphs.keySet().retainAll(urls);
         selection.redirects.putAll(redirects);
         selection.redirects.keySet().retainAll(urls);
+        selection.nextPages.putAll(nextPages);
+        selection.nextPages.keySet().retainAll(urls);
         return selection;
     }
 

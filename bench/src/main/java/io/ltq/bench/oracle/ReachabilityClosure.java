@@ -88,8 +88,9 @@ public final class ReachabilityClosure {
         LinkSelector selector = new LinkSelector(
                 Objects.requireNonNull(reachability.rule(), "a manifest must name its rule"), patterns, seedTerms);
         while (!closure.pendingUrls.isEmpty()) {
-            selector.selectLinks(documents.getGraph(closure.pendingUrls.remove()))
-                    .forEach(closure::addLink);
+            String url = closure.pendingUrls.remove();
+            closure.listPages(url).forEach(closure::addUrl);
+            selector.selectLinks(documents.getGraph(url)).forEach(closure::addLink);
         }
         return closure;
     }
@@ -113,6 +114,16 @@ public final class ReachabilityClosure {
         return profileUrlsByDocument.getOrDefault(url, Set.of());
     }
 
+    /** Returns {@code firstUrl} and the later pages of its document that the rule reads. */
+    Set<String> listPages(String firstUrl) {
+        Set<String> urls = new LinkedHashSet<>(List.of(firstUrl));
+        String url = reachability.rule() == Rule.NONE ? null : documents.getNextPage(firstUrl);
+        while (url != null && isInScope(url) && urls.add(url)) {
+            url = documents.getNextPage(url);
+        }
+        return urls;
+    }
+
     private PathState buildAutomaton(Query query, QueryPatterns patterns, Node seed) {
         if (reachability.rule() == Rule.QUERY || reachability.rule() == Rule.DEMAND) {
             return QueryChains.buildAutomaton(patterns, seed);
@@ -134,13 +145,17 @@ public final class ReachabilityClosure {
         }
         takeSteps(term, steps, position.sourceUrl());
         String ownUrl = getDocumentUrl(term);
-        takeSteps(term, steps, ownUrl);
-        if (!steps.isEmpty() && profileScope != ProfileScope.NONE && ownUrl != null && isInScope(ownUrl)) {
-            for (String profileUrl : collectProfileUrls(term, ownUrl)) {
+        if (ownUrl == null || !isInScope(ownUrl) || steps.isEmpty()) {
+            return;
+        }
+        for (String pageUrl : listPages(ownUrl)) {
+            takeSteps(term, steps, pageUrl);
+            for (String profileUrl :
+                    profileScope == ProfileScope.NONE ? Set.<String>of() : collectProfileUrls(term, pageUrl)) {
                 addUrl(profileUrl);
                 takeSteps(term, steps, profileUrl);
                 profileUrlsByDocument
-                        .computeIfAbsent(documents.resolveRedirects(ownUrl), key -> new HashSet<>())
+                        .computeIfAbsent(documents.resolveRedirects(pageUrl), key -> new HashSet<>())
                         .add(profileUrl);
             }
         }
@@ -172,6 +187,7 @@ public final class ReachabilityClosure {
         return Vocabulary.findObjects(documents.getGraph(sourceUrl), term, predicates)
                 .flatMap(profile -> Stream.ofNullable(getDocumentUrl(profile)))
                 .filter(this::isInScope)
+                .flatMap(url -> listPages(url).stream())
                 .toList();
     }
 
@@ -196,7 +212,7 @@ public final class ReachabilityClosure {
     private void addLink(Node term) {
         String url = getDocumentUrl(term);
         if (url != null && isInScope(url)) {
-            termUrls.add(documents.resolveRedirects(url));
+            listPages(url).forEach(pageUrl -> termUrls.add(documents.resolveRedirects(pageUrl)));
             addUrl(url);
         }
     }

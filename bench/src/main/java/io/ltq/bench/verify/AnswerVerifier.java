@@ -177,6 +177,7 @@ public final class AnswerVerifier {
                     body.get().contentType(),
                     body.get().bytes(),
                     body.get().contextUrl());
+            documents.setNextPage(entry.url(), body.get().nextPageUrl());
             return true;
         } catch (RiotException exception) {
             collector.addViolation(Check.OUTCOME, entry.url() + " is read but malformed: " + exception.getMessage());

@@ -6,10 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What pods serve to the user of one query. */
 public interface DocumentSource {
-    /** A response body after content decoding; {@code contextUrl} is the JSON-LD context that its Link field names. */
-    record Body(String contentType, byte[] bytes, @Nullable String contextUrl) {
+    /** A response body after content decoding, with the JSON-LD context and the next page that its Link field names. */
+    record Body(
+            String contentType,
+            byte[] bytes,
+            @Nullable String contextUrl,
+            @Nullable String nextPageUrl) {
         public Body(String contentType, byte[] bytes) {
-            this(contentType, bytes, null);
+            this(contentType, bytes, null, null);
         }
     }
 

@@ -135,7 +135,8 @@ final class QueryPipeline {
                         services.getTimeSource(),
                         services.podKeys(),
                         dictionary,
-                        reusedEntries);
+                        reusedEntries,
+                        context.scheduler()::wakeUp);
         long startEpochMillis = services.getTimeSource().getEpochMillis() - timings.getElapsedMillis() + 1;
         int settleMs = Objects.requireNonNullElse(query.getRequest().settleMs(), QueryRequest.DEFAULT_SETTLE_MS);
         TraversalPlan plan = new TraversalPlan(
@@ -467,6 +468,8 @@ final class QueryPipeline {
         timings.finishActivity(QueryTimings.Activity.REQUESTS);
         if (traversal.hasOnlySpeculativeRequests()) {
             stopFetching(Reason.LIMIT_REACHED);
+        } else if (traversal.getHoldEndMillis() > 0) {
+            context.scheduler().wakeUpAt(timings.convertToNanos(traversal.getHoldEndMillis()));
         } else if (traversal.getOpenRequestCount() > 0 || traversal.hasWork()) {
             context.scheduler().wakeUpAt(baseDeadlineNanos + engineDelayNanos);
         } else {

@@ -60,7 +60,9 @@ final class DocumentScanner {
                     yield parseXml(document.body(), bodySyntax);
                 }
             };
-            return isRdf ? ParseResult.PARSED : new ParseResult.NotRdf(document.contentType());
+            return isRdf
+                    ? ParseResult.PARSED
+                    : new ParseResult.NotRdf(ResponseLinks.removeLinks(document.contentType()));
         } catch (ParseAbortedException e) {
             triples.size(initialSize);
             return e.getResult();
@@ -108,8 +110,8 @@ final class DocumentScanner {
 
     private RdfSyntax selectSyntax(String newContentType) {
         if (!newContentType.equals(contentType)) {
-            charset = DeclaredCharset.ofContentType(ContextLinks.removeUrls(newContentType));
-            contextUrls = ContextLinks.listUrls(newContentType);
+            charset = DeclaredCharset.ofContentType(ResponseLinks.removeLinks(newContentType));
+            contextUrls = ResponseLinks.listTargets(newContentType, ResponseLinks.CONTEXT);
             syntax = RdfSyntax.findByContentType(newContentType);
             contentType = newContentType;
         }

@@ -20,7 +20,7 @@ public enum RdfSyntax {
     /** JSON-LD to which the context of Activity Streams 2.0 applies, even if it does not name that. */
     ACTIVITY_STREAMS("application/activity+json"),
     /**
-     * Also any other {@code +json} type. JSON-LD if it has {@link ContextLinks}, {@code "@context"} or {@code "@id"}, and
+     * Also any other {@code +json} type. JSON-LD if it has a {@link ResponseLinks#CONTEXT}, {@code "@context"} or {@code "@id"}, and
      * otherwise not RDF.
      */
     JSON("application/json"),
@@ -46,7 +46,7 @@ public enum RdfSyntax {
     /** Returns the syntax that a Content-Type value names, in any letter case and with any parameters, or null. */
     public static @Nullable RdfSyntax findByContentType(String contentType) {
         String mediaType =
-                ContextLinks.removeUrls(contentType).split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
+                ResponseLinks.removeLinks(contentType).split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
         RdfSyntax syntax = BY_MEDIA_TYPE.get(mediaType);
         return syntax == null && mediaType.endsWith("+json") ? JSON : syntax;
     }

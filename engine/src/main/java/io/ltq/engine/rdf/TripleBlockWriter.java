@@ -46,12 +46,13 @@ public final class TripleBlockWriter {
 
     /**
      * Returns the block of the triples of {@code document} that have one of {@code keptPredicates}; it must not be
-     * modified. Returns null if the query must parse the body itself: if it is malformed, needs a remote context, is too
-     * slow to parse on an event loop, or its block is too large.
+     * modified. Returns null if the query must parse the body itself: if it is malformed, needs a remote context, has a next
+     * page, is too slow to parse on an event loop, or its block is too large.
      */
     public byte @Nullable [] writeBlock(SourceDocument document, PredicateSet keptPredicates) {
         byte[] body = document.body();
-        if (!isWithinLimits(body.length, keptPredicates) || JsonLdParser.startsWithRemoteContext(body)) {
+        if (!fitsBlock(document.contentType(), body.length, keptPredicates)
+                || JsonLdParser.startsWithRemoteContext(body)) {
             return null;
         }
         if (body.length < MIN_MEMOIZED_BODY_BYTES) {
@@ -77,14 +78,17 @@ public final class TripleBlockWriter {
     public byte @Nullable [] writeBlock(
             String url, String contentType, byte[] bytes, int start, int end, PredicateSet keptPredicates) {
         startBlock(keptPredicates);
-        return isWithinLimits(end - start, keptPredicates)
+        return fitsBlock(contentType, end - start, keptPredicates)
                         && scanner.tryScanRange(url, contentType, bytes, start, end, triples)
                 ? encodeTriples(end - start)
                 : null;
     }
 
-    private static boolean isWithinLimits(int bodyLength, PredicateSet keptPredicates) {
-        return bodyLength <= MAX_BODY_BYTES && keptPredicates.getPredicates().size() <= TripleBlock.MAX_PREDICATE_COUNT;
+    /** A block travels without its content type, which would lose the link to a next page. */
+    private static boolean fitsBlock(String contentType, int bodyLength, PredicateSet keptPredicates) {
+        return bodyLength <= MAX_BODY_BYTES
+                && keptPredicates.getPredicates().size() <= TripleBlock.MAX_PREDICATE_COUNT
+                && ResponseLinks.findNextPage(contentType) == null;
     }
 
     private byte @Nullable [] parseToBlock(SourceDocument document, PredicateSet keptPredicates) {

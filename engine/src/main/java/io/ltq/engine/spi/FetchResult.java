@@ -12,7 +12,7 @@ public sealed interface FetchResult {
     /**
      * A whole body of an RDF media type, after content decoding. The arrays are shared and never modified.
      *
-     * @param contentType the Content-Type field, with any {@link io.ltq.engine.rdf.ContextLinks}
+     * @param contentType the Content-Type field, with any {@link io.ltq.engine.rdf.ResponseLinks}
      * @param fetchedAtMillis the wall-clock time at which the request was sent
      * @param sentAtNanos the time on this process's monotonic clock from which its age counts: not after the request
      *     that brought the body was sent, and earlier by the response's Age

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal;
 
+import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
 import io.ltq.engine.evaluation.Evaluator;
 import io.ltq.engine.evaluation.TripleSelector;
@@ -100,6 +101,9 @@ public final class Traversal {
                 plan.rule().scope().isUnrestricted() ? plan.maxDocuments() / (1 + LinkHint.MAX_LINK_COUNT) : 0;
         pinnedDocuments.forEach(pinned -> pinnedByUrlTerm.put(pinned.urlTerm(), pinned));
         documents = new DocumentTable(dictionary, plan.rule().scope(), this::enqueueDocument);
+        if (plan.rule().reachability().rule() == Reachability.Rule.NONE) {
+            documents.getPages().disableFollowing();
+        }
         frontier = plan.createFrontier(documents);
         documents.setFurtherLinkListener(frontier::addFurtherLink);
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
@@ -172,6 +176,9 @@ public final class Traversal {
      * until the responses to the others are processed.
      */
     public boolean sendRequests() {
+        if (refresh != null && refresh.resolveChangedDocuments(nowMillis)) {
+            return refresh.sendPrefetches(nowMillis);
+        }
         if (loader.isBacklogged()) {
             return false;
         }
@@ -197,6 +204,11 @@ public final class Traversal {
         return openedCount == REQUESTS_PER_BATCH
                 || hasUnsentPrefetches
                 || (hasUnsentRequests() && !isBackgroundPaused());
+    }
+
+    /** Returns the time until which {@link #sendRequests} opens no request, or 0 if its last call was not held back. */
+    public int getHoldEndMillis() {
+        return refresh == null ? 0 : refresh.getHoldEndMillis();
     }
 
     /** Returns whether requests that count as open wait for a later batch. */
@@ -297,7 +309,7 @@ public final class Traversal {
             if (deferred != null) {
                 deferred.decodeDocument(pinned);
             }
-            sink.accept(Derivations.copyDocument(pinned));
+            sink.accept(Derivations.copyDocument(documents, pinned));
         });
     }
 
@@ -471,7 +483,7 @@ public final class Traversal {
         PinnedDocument pinned = pinnedByUrlTerm.remove(document.getUrlTerm());
         frontier.chargeRestoredDocument();
         Derivations.markRestored(document);
-        settleDocument(document, pinned.outcome(), pinned.triples());
+        settleDocument(document, pinned.outcome(), documents.getPages().restoreLink(document, pinned.triples()));
     }
 
     private void skipDocument(Document document, StopOutcomes outcomes) {
@@ -494,7 +506,7 @@ public final class Traversal {
 
     private void publishOutcome(Document document, DocumentOutcome outcome) {
         if (refresh != null) {
-            refresh.settleDocument(document);
+            refresh.settleDocument(document, documents.getPages().findUrlTerm(document));
         }
         required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);
@@ -518,6 +530,11 @@ public final class Traversal {
             closeRequest(document, outcome);
             publishOutcome(document, outcome);
             return true;
+        }
+
+        @Override
+        public void onNextPageFound(int documentIndex, int urlTerm) {
+            documents.getPages().recordLink(documents.getDocument(documentIndex), urlTerm);
         }
 
         @Override

@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code previous}, {@code reuseSeconds}, {@code changed} and {@code prefetch}, one rule at a time. */
 class RefreshTest {
@@ -149,7 +152,8 @@ class RefreshTest {
         QueryHandle first = simulation.runQuery(createRequest());
         QueryHandle second =
                 refreshQuery(first, createRequest().setReuseSeconds(10).setChanged(listUrls("moved#it", "unreached")));
-        assertThat(web.getUncachedPaths()).containsExactlyInAnyOrder("moved", "a");
+        assertThat(web.getUncachedPaths()).containsExactlyInAnyOrder("moved", "a", "unreached");
+        assertThat(Simulation.summarizeManifest(second)).doesNotContainKey("unreached");
         assertThat(listReusedPaths(second)).containsExactlyInAnyOrder("me", "b");
     }
 
@@ -157,7 +161,56 @@ class RefreshTest {
     void readsChangedDocumentInAnySpellingWithoutPrevious() {
         web.putResponse("a", SimulatedWeb.createRedirect("c"));
         simulation.runQuery(createRequest().setChanged(List.of("HTTPS://Pods.test:443/%61")));
-        assertThat(web.getUncachedPaths()).containsExactly("a", "c");
+        assertThat(web.getUncachedPaths()).endsWith("a", "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<me> :item <a>, <moved> .", "<me> :item <a> ."})
+    void readsTargetOfNewRedirectPastCachesIfAnotherLinkReachesItFirst(String profile) {
+        web.putTurtle("me", profile);
+        QueryHandle first = simulation.runQuery(createRequest());
+        web.putResponse("moved", SimulatedWeb.createRedirect("movedAgain"));
+        web.putResponse("movedAgain", SimulatedWeb.createRedirect("a"));
+        web.putTurtle("a", "<a> :value 2 .");
+        QueryHandle second =
+                refreshQuery(first, createRequest().setReuseSeconds(10).setChanged(listUrls("moved")));
+        assertThat(second.getRow(0).bindings().get("v").value()).isEqualTo("2");
+        assertThat(web.getRequestedPaths()).containsExactly("moved", "movedAgain", "a");
+        assertThat(web.getUncachedPaths()).isEqualTo(web.getRequestedPaths());
+    }
+
+    @Test
+    void ignoresPrefetchedVersionOfChangedTarget() {
+        web.putResponse("moved", SimulatedWeb.createRedirect("a"));
+        QueryHandle query = simulation.startQuery(
+                createRequest().setPrefetch(listUrls("a")).setChanged(listUrls("moved")), simulation.createLog());
+        simulation.getScheduler().advanceMillis(5);
+        web.putTurtle("a", "<a> :value 2 .");
+        assertThat(Simulation.listRows(simulation.finishQuery(query)))
+                .extracting(row -> row.bindings().get("v").value())
+                .containsExactlyInAnyOrder("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, 1100", "400, 200"})
+    void bypassesCachesInsteadOfWaitingForSlowChangedUrl(int timeoutMs, int maxElapsedMillis) {
+        QueryHandle first = simulation.runQuery(createRequest());
+        web.setDelayMillis(path -> path.equals("hanging") ? 3_000 : 10);
+        long startMillis = simulation.getScheduler().getElapsedMillis();
+        QueryHandle second = refreshQuery(
+                first,
+                createRequest().setTimeoutMs(timeoutMs).setReuseSeconds(10).setChanged(listUrls("hanging")));
+        assertThat(simulation.getScheduler().getElapsedMillis() - startMillis).isLessThan(maxElapsedMillis);
+        assertThat(Simulation.getEnd(second).status()).isEqualTo(Completeness.COMPLETE);
+        assertThat(web.getUncachedPaths()).containsExactly("hanging", "me", "a", "b");
+    }
+
+    @Test
+    void bypassesCachesIfChangedUrlWasSkipped() {
+        QueryHandle first = simulation.runQuery(createRequest());
+        web.putResponse("limited", new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0));
+        refreshQuery(first, createRequest().setReuseSeconds(10).setChanged(listUrls("limited")));
+        assertThat(web.getUncachedPaths()).containsExactly("limited", "me", "a", "b");
     }
 
     @Test
@@ -197,10 +250,16 @@ class RefreshTest {
     @Test
     void keepsLoggedReuseAfterTakeover() {
         QueryHandle first = simulation.runQuery(createRequest());
-        web.setDelayMillis(path -> 1_000);
+        web.setDelayMillis(path -> path.equals("b") ? 10 : 1_000);
+        web.putTurtle("b", "<b> :item <slow> .");
         SimulatedLog log = simulation.createLog();
         QueryHandle interrupted = simulation.startRefresh(
-                createRequest().setReuseSeconds(10).setChanged(listUrls("b")), first, Caller.ANONYMOUS, log);
+                Simulation.createRequest("select ?v { <me> :item+ ?item . ?item :value ?v }")
+                        .setReuseSeconds(10)
+                        .setChanged(listUrls("b")),
+                first,
+                Caller.ANONYMOUS,
+                log);
         simulation.getScheduler().advanceMillis(100);
         interrupted.abandonQuery();
         simulation.awaitResult(interrupted.getStopFuture());

@@ -78,9 +78,10 @@ class SettledEventTest {
 
     @Test
     void waitsForChangedDocument() {
-        setDelays(Map.of("slow/1", 2_500, "a/1", 1_500));
+        setDelays(Map.of("slow/1", 5_000, "a/1", 1_500));
         runQuery(Simulation.createRequest(VALUES).setChanged(List.of(ORIGIN + "a/1")));
-        assertThat(settledAtMillis).isBetween(1_510L, 1_600L);
+        // The query waits 1 s for the changed URL. Unlike an owner, this web does not join the second request for it.
+        assertThat(settledAtMillis).isBetween(2_510L, 2_600L);
     }
 
     /** Only five prefetches of a pod are sent at once. */

@@ -9,6 +9,7 @@ import io.ltq.api.QueryEvent;
 import io.ltq.bench.verify.AnswerVerifier;
 import io.ltq.bench.verify.DocumentSource;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.rdf.ResponseLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +28,11 @@ final class AnswerAssertions {
         List<QueryEvent> events = new ArrayList<>(Simulation.listRows(query));
         events.add(end);
         DocumentSource servedBodies = entry -> Stream.of(web.getServedVersion(entry))
-                .map(response -> new DocumentSource.Body(response.contentType(), response.body()));
+                .map(response -> new DocumentSource.Body(
+                        response.contentType().lines().findFirst().orElseThrow(),
+                        response.body(),
+                        null,
+                        ResponseLinks.findNextPage(response.contentType())));
 
         assertThat(AnswerVerifier.verifyAnswer(manifest, events, servedBodies)).isEmpty();
         assertThat(end.counts()).containsOnlyKeys(Outcome.values());

@@ -90,6 +90,19 @@ public final class RandomScenario {
         return scenario;
     }
 
+    /** Returns a scenario in which a third of the documents link to a next page, often in a cycle. */
+    public static RandomScenario withPages(long seed) {
+        RandomScenario scenario = new RandomScenario(seed);
+        Random random = scenario.random;
+        scenario.simulation
+                .getWeb()
+                .setGenerator(path -> random.nextInt(3) == 0
+                        ? SimulatedWeb.addNextPage(
+                                scenario.generateResponse(path), "d" + random.nextInt(DOCUMENT_COUNT + 6))
+                        : scenario.generateResponse(path));
+        return scenario;
+    }
+
     public Simulation getSimulation() {
         return simulation;
     }

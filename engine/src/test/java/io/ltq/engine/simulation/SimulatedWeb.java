@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.ltq.api.Access;
 import io.ltq.api.ManifestEntry;
+import io.ltq.engine.rdf.ResponseLinks;
 import io.ltq.engine.rdf.TripleBlockWriter;
 import io.ltq.engine.reachability.DocumentScope;
 import io.ltq.engine.spi.DocumentFetcher;
@@ -71,6 +72,16 @@ public final class SimulatedWeb implements DocumentFetcher {
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError(e);
         }
+    }
+
+    /** Returns {@code response} with a link to the next page {@code nextPath}, if it is a document. */
+    public static FetchResult addNextPage(FetchResult response, String nextPath) {
+        return response instanceof FetchResult.Fetched page
+                ? createResponse(
+                        ResponseLinks.replaceTargets(
+                                page.contentType(), ResponseLinks.NEXT, List.of(ORIGIN + nextPath)),
+                        new String(page.body(), UTF_8) + "\n# " + nextPath)
+                : response;
     }
 
     public static FetchResult createRedirect(String targetPath) {

@@ -8,9 +8,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.ltq.api.Access;
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.BaseIri;
-import io.ltq.engine.rdf.ContextLinks;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.engine.rdf.ResponseLinks;
 import io.ltq.engine.rdf.TermBuffer;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.Representation;
@@ -88,7 +88,7 @@ public final class ResponseInterpreter {
                 content,
                 new Metadata(
                         head.getStatus(),
-                        addContextLinks(getContentType(head), request.url(), head),
+                        getLinkedContentType(request.url(), head),
                         Validators.findEntityTag(request.url(), head),
                         CacheDirectives.Fields.of(head, request.sentAtMillis()),
                         request.sentAtNanos()));
@@ -102,7 +102,7 @@ public final class ResponseInterpreter {
             CharSequence entityTag = head.getField(Field.ETAG);
             Metadata metadata = new Metadata(
                     revalidated.status(),
-                    addContextLinks(stored.contentType(), request.url(), head),
+                    addLinks(stored.contentType(), request.url(), head),
                     entityTag == null ? revalidated.entityTag() : entityTag,
                     revalidated.directives().fields().mergeWith(fields),
                     revalidated.transferredAtNanos());
@@ -223,26 +223,43 @@ public final class ResponseInterpreter {
                 .orElse(null);
     }
 
-    /** Returns {@code contentType} with the contexts that {@code head} links to. Only JSON other than JSON-LD has any. */
-    private static String addContextLinks(String contentType, DocumentUrl url, ResponseHead head) {
+    /** Returns the content type with the {@link ResponseLinks} of {@code head}. */
+    public String getLinkedContentType(DocumentUrl url, ResponseHead head) {
+        return addLinks(getContentType(head), url, head);
+    }
+
+    private static String addLinks(String contentType, DocumentUrl url, ResponseHead head) {
         String links = head.getField(Field.LINK);
-        if (links == null
-                || !links.contains(ContextLinks.RELATION)
+        return links == null ? contentType : addNextPage(addContextLinks(contentType, url, links), url, links);
+    }
+
+    private static String addNextPage(String contentType, DocumentUrl url, String links) {
+        return LinkField.findNextPage(links)
+                .map(reference -> resolveReference(url, reference))
+                .map(target -> ResponseLinks.replaceTargets(contentType, ResponseLinks.NEXT, List.of(target)))
+                .orElse(contentType);
+    }
+
+    /** Returns {@code contentType} with the contexts in {@code links}. Only JSON other than JSON-LD has any. */
+    private static String addContextLinks(String contentType, DocumentUrl url, String links) {
+        if (!links.contains(ResponseLinks.CONTEXT)
                 || !RdfSyntax.isJson(contentType)
                 || RdfSyntax.findByContentType(contentType) == RdfSyntax.JSON_LD) {
             return contentType;
         }
         // A second context fails the document, as does an unresolved reference.
-        List<String> contextUrls = LinkField.listTargets(links, ContextLinks.RELATION).stream()
+        List<String> contextUrls = LinkField.listTargets(links, ResponseLinks.CONTEXT).stream()
                 .distinct()
                 .limit(2)
                 .map(reference -> requireNonNullElse(resolveReference(url, reference), reference))
                 .toList();
-        return contextUrls.isEmpty() ? contentType : ContextLinks.replaceUrls(contentType, contextUrls);
+        return contextUrls.isEmpty()
+                ? contentType
+                : ResponseLinks.replaceTargets(contentType, ResponseLinks.CONTEXT, contextUrls);
     }
 
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
-    public String getContentType(ResponseHead head) {
+    private String getContentType(ResponseHead head) {
         String value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
         if (value.equals(lastRdfContentType)) {
             return lastRdfContentType;

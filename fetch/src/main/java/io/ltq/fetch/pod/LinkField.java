@@ -2,6 +2,7 @@ package io.ltq.fetch.pod;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.ltq.engine.rdf.ResponseLinks;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -22,6 +23,18 @@ public final class LinkField {
     public static Optional<String> findAlternate(String field, String mediaType) {
         return streamLinks(field, "alternate")
                 .filter(link -> hasValue(link, MEDIA_TYPE, mediaType))
+                .map(link -> link.group(1))
+                .findFirst();
+    }
+
+    /** Returns the first {@code next} link. A {@code next memento} is another version (RFC 7089), and no page. */
+    public static Optional<String> findNextPage(String field) {
+        // Solid servers send this field with every document, so the usual case runs no regular expression.
+        if (!field.contains("ext") && !field.contains("EXT")) {
+            return Optional.empty();
+        }
+        return streamLinks(field, ResponseLinks.NEXT)
+                .filter(link -> !hasValue(link, RELATION, "memento"))
                 .map(link -> link.group(1))
                 .findFirst();
     }

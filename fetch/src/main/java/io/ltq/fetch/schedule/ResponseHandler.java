@@ -55,8 +55,9 @@ final class ResponseHandler {
     void acceptDocument(PodExchange exchange, ResponseHead head, Body body) {
         counters.addCount(FetchCounter.BODY_BYTES, body.end() - body.start());
         Waiter reader = body.isBorrowed() ? exchange.request.findSoleWaiter() : null;
-        Content projected =
-                reader == null ? null : outcomes.projectBody(reader, interpreter.getContentType(head), body);
+        Content projected = reader == null
+                ? null
+                : outcomes.projectBody(reader, interpreter.getLinkedContentType(exchange.request.url, head), body);
         PodResponse response = interpreter.interpretDocument(
                 describeRequest(exchange), head, projected == null ? Content.of(body) : projected);
         coalescer.publishResponse(exchange.request, response, projected == null ? null : body);

@@ -27,8 +27,11 @@ public final class Derivations {
     }
 
     /** Returns what the log holds of {@code document}, which must not be deferred. */
-    public static PinnedDocument copyDocument(Document document) {
-        return new PinnedDocument(document.getUrlTerm(), requireNonNull(document.getOutcome()), document.copyTriples());
+    public static PinnedDocument copyDocument(DocumentTable documents, Document document) {
+        return new PinnedDocument(
+                document.getUrlTerm(),
+                requireNonNull(document.getOutcome()),
+                documents.getPages().copyLoggedTriples(document));
     }
 
     /** Records that an earlier executor has pinned {@code document}. */

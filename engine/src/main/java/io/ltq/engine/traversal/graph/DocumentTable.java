@@ -43,6 +43,7 @@ public final class DocumentTable {
     private final VisitTable visits = new VisitTable();
     private final RedirectChains redirects = new RedirectChains();
     private final PatternLosses losses = new PatternLosses(this);
+    private final PageLinks pages;
     private final int[] outcomeCounts = new int[Outcome.values().length];
     private final int[] reasonCounts = new int[Reason.values().length];
     private final ContentArena contents = new ContentArena();
@@ -60,6 +61,7 @@ public final class DocumentTable {
         this.scope = scope;
         isScopeUnrestricted = scope.isUnrestricted();
         this.discoveryListener = discoveryListener;
+        pages = new PageLinks(dictionary, this);
     }
 
     /** {@code listener} receives a known document without an outcome, and a supplier that links or redirects to it. */
@@ -69,6 +71,10 @@ public final class DocumentTable {
 
     public RedirectChains getRedirects() {
         return redirects;
+    }
+
+    public PageLinks getPages() {
+        return pages;
     }
 
     /** Adds the document of {@code seed}, whatever the scope, and returns it. */
@@ -201,6 +207,7 @@ public final class DocumentTable {
         }
         contents.storeContent(document, outcome, triples);
         countOutcome(document, outcome);
+        pages.followLink(document);
     }
 
     /** Sets the outcome of {@code document}, which has no triples until {@link #replaceBlock}. */
@@ -276,6 +283,7 @@ public final class DocumentTable {
                 + contents.getRetainedBytes()
                 + visits.getRetainedBytes()
                 + losses.getRetainedBytes()
+                + pages.getRetainedBytes()
                 + indexesByUrlTerm.getRetainedBytes();
     }
 

@@ -69,7 +69,7 @@ public final class LinkGate {
 
     /**
      * Returns the indexes of the documents that are demanded or have one of {@code leadingUrlTerms}, with their redirect
-     * targets and extended profiles.
+     * targets, extended profiles and later pages.
      */
     public BitSet findDemandedDocuments(BitSet leadingUrlTerms) {
         BitSet indexes = new BitSet();
@@ -83,6 +83,10 @@ public final class LinkGate {
                 Document document = stack.pop();
                 if (!indexes.get(document.getIndex())) {
                     indexes.set(document.getIndex());
+                    Document nextPage = documents.getPages().findNextPage(document);
+                    if (nextPage != null) {
+                        stack.push(nextPage);
+                    }
                     if (document.getRedirectTarget() != null) {
                         stack.push(document.getRedirectTarget());
                     } else if (document.hasProfileLinks()) {

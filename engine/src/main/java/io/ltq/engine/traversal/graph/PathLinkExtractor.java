@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Walks a {@link PathAutomaton} through the documents read. A term found in a state is expanded twice: in the document
  * that supplied it, and, as a {@linkplain VisitTable visit}, in its own document once that is read, which may have been long before.
- * A visit also leads to one in each document of the term's extended profile.
+ * A visit also leads to one in each document of the term's extended profile, and to one in its document's next page.
  *
  * <p>Most terms are in a state without transitions and have no extended profile. The first such term of a document is
- * therefore stored in the document, and becomes a visit only if the document has profile links or redirects.
+ * therefore stored in the document, and becomes a visit only if the document has profile links, redirects or has a next page.
  *
  * <p>Invariant: each (document, term, state) is expanded at most once, so the total work is linear in the number of
  * edges times the number of transitions.
@@ -39,6 +40,7 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private static final int EXPANSION_BYTES = 56;
     private static final int EXPANSION_KEY_BYTES = 16;
+    private static final int PAGE_VISIT_BYTES = 80;
 
     /** A cursor over the edges from one term in {@code document}, as part of the walk of {@code visit}. */
     private static final class Expansion {
@@ -54,6 +56,9 @@ final class PathLinkExtractor implements LinkExtractor {
             this.position = position;
         }
     }
+
+    /** Identifies a visit in a later page, since pages can form a cycle. */
+    private record PageVisit(int documentIndex, int term, int state, boolean isInProfile) {}
 
     /** Why the walk reads a document, in ascending order of precedence. */
     enum Role {
@@ -78,6 +83,8 @@ final class PathLinkExtractor implements LinkExtractor {
     private final LongOpenHashSet expansionKeys = new LongOpenHashSet();
     private final Queue<Expansion> expansions = new ArrayDeque<>();
     private final LongOpenHashSet profileExpansionKeys = new LongOpenHashSet();
+    private final Set<PageVisit> pageVisits = new HashSet<>();
+    private final IntArrayList unstartedPageVisits = new IntArrayList();
     private @Nullable LinkListener linkListener;
     private long visitedTermBytes;
 
@@ -186,13 +193,18 @@ final class PathLinkExtractor implements LinkExtractor {
 
     @Override
     public boolean hasWork() {
-        return !expansions.isEmpty();
+        return !expansions.isEmpty() || !unstartedPageVisits.isEmpty();
     }
 
     @Override
     public int runSteps(int stepBudget) {
         int stepCount = 0;
         while (stepCount < stepBudget && hasWork()) {
+            if (expansions.isEmpty()) {
+                startVisit(unstartedPageVisits.popInt());
+                stepCount++;
+                continue;
+            }
             Expansion expansion = expansions.element();
             long[] edges = edgeIndex.getEdges(expansion.document);
             long edge = edges[expansion.position++];
@@ -222,6 +234,7 @@ final class PathLinkExtractor implements LinkExtractor {
         return edgeIndex.getRetainedBytes()
                 + visitedTermBytes
                 + (long) EXPANSION_KEY_BYTES * (expansionKeys.size() + profileExpansionKeys.size())
+                + (long) PAGE_VISIT_BYTES * pageVisits.size()
                 + (long) EXPANSION_BYTES * expansions.size();
     }
 
@@ -239,9 +252,9 @@ final class PathLinkExtractor implements LinkExtractor {
         return false;
     }
 
-    /** Returns false for a redirect's target and for an extended profile. */
+    /** Returns false for a redirect's target, an extended profile and a later page. */
     private boolean isOwnDocument(int visit, Document document) {
-        return visits.getDocumentIndex(visit) == document.getIndex() && !visits.isInProfile(visit);
+        return !visits.isInProfile(visit) && dictionary.removeFragment(visits.getTerm(visit)) == document.getUrlTerm();
     }
 
     private void addSelectors(int source, int state, Set<TripleSelector> selectors) {
@@ -271,7 +284,7 @@ final class PathLinkExtractor implements LinkExtractor {
         }
         documents.getLosses().recordState(ownDocument, state);
         int term = EdgeIndex.getTarget(edge);
-        if (!ownDocument.equals(supplier) && !automaton.getTransitions(state).isEmpty()) {
+        if (!automaton.getTransitions(state).isEmpty() && (!ownDocument.equals(supplier) || hasNextPage(supplier))) {
             addVisit(term, state, ownDocument, visit);
         } else if (automaton.usesExtendedProfile(state)) {
             if (!ownDocument.isSettled()
@@ -296,9 +309,7 @@ final class PathLinkExtractor implements LinkExtractor {
             if (linkListener != null) {
                 linkListener.onLinkFollowed(profile, getProfileRole(edge, origin.visit));
             }
-            int state = visits.getState(origin.visit);
-            Document visited = documents.getDocument(visits.getDocumentIndex(origin.visit));
-            documents.getLosses().recordState(profile, state == PROFILE_STATE ? visited.getFirstState() : state);
+            recordVisitState(origin.visit, profile);
             startVisit(visits.addProfileVisit(origin.visit, profile));
         }
     }
@@ -315,8 +326,15 @@ final class PathLinkExtractor implements LinkExtractor {
         return documents.addLink(EdgeIndex.getSource(edge), predicate, EdgeIndex.getTarget(edge), supplier, visit);
     }
 
-    private static boolean mayHaveProfileLinks(Document document) {
-        return document.hasProfileLinks() || document.getRedirectTarget() != null || !document.isSettled();
+    private boolean mayHaveProfileLinks(Document document) {
+        return document.hasProfileLinks()
+                || document.getRedirectTarget() != null
+                || !document.isSettled()
+                || hasNextPage(document);
+    }
+
+    private boolean hasNextPage(Document document) {
+        return documents.getPages().findNextPage(document) != null;
     }
 
     private void addVisit(int term, int state, Document ownDocument, int parent) {
@@ -334,7 +352,13 @@ final class PathLinkExtractor implements LinkExtractor {
                 documents.getDocument(visits.getDocumentIndex(visit)).followRedirects();
         if (!document.isSettled()) {
             visits.addWaitingVisit(visit, document);
-        } else if (document.hasTriples()) {
+            return;
+        }
+        Document nextPage = documents.getPages().findNextPage(document);
+        if (nextPage != null) {
+            addPageVisit(visit, nextPage);
+        }
+        if (document.hasTriples()) {
             int state = visits.getState(visit);
             if (state != PROFILE_STATE && !automaton.getTransitions(state).isEmpty()) {
                 addExpansion(visit, document, visits.getTerm(visit), state);
@@ -343,6 +367,22 @@ final class PathLinkExtractor implements LinkExtractor {
                 addProfileExpansion(visit, document);
             }
         }
+    }
+
+    private void addPageVisit(int parent, Document nextPage) {
+        int state = visits.getState(parent);
+        if (pageVisits.add(
+                new PageVisit(nextPage.getIndex(), visits.getTerm(parent), state, visits.isInProfile(parent)))) {
+            recordVisitState(parent, nextPage);
+            unstartedPageVisits.add(visits.addPageVisit(parent, nextPage));
+        }
+    }
+
+    /** Records that {@code visit} continues in {@code document}. */
+    private void recordVisitState(int visit, Document document) {
+        int state = visits.getState(visit);
+        Document visited = documents.getDocument(visits.getDocumentIndex(visit));
+        documents.getLosses().recordState(document, state == PROFILE_STATE ? visited.getFirstState() : state);
     }
 
     /** Returns whether {@code visit} follows the profile links of {@code document}. Transitive ones can form cycles. */

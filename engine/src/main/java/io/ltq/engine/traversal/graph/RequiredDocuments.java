@@ -155,8 +155,11 @@ public final class RequiredDocuments implements LinkExtractor {
 
     private void copyOutcome(Document document) {
         Document copy = copiesByIndex.get(document.getIndex());
+        copies.getPages().recordLink(copy, documents.getPages().findUrlTerm(document));
         copies.settleDocument(copy, requireNonNull(document.getOutcome()), document.copyTriples());
-        checkOutcome(copy, requireNonNull(rolesByCopyIndex.get(copy.getIndex())));
+        Role role = requireNonNull(rolesByCopyIndex.get(copy.getIndex()));
+        checkOutcome(copy, role);
+        addRoleToLaterPages(copy, role);
         extractor.onDocumentSettled(copy);
         unsettledCount--;
     }
@@ -171,16 +174,32 @@ public final class RequiredDocuments implements LinkExtractor {
     }
 
     private void addRole(Document copy, Role role) {
+        if (raiseRole(copy, role)) {
+            addRoleToLaterPages(copy, role);
+        }
+    }
+
+    private void addRoleToLaterPages(Document copy, Role role) {
+        Document page = copies.getPages().findNextPage(copy);
+        while (page != null && raiseRole(page, role)) {
+            page = copies.getPages().findNextPage(page);
+        }
+    }
+
+    /** Returns false if {@code copy} has {@code role} or a higher one already. */
+    private boolean raiseRole(Document copy, Role role) {
         if (outOfScopeIndexes.remove(copy.getIndex())) {
             unmatchedCopies.add(copy);
         }
         Role knownRole = rolesByCopyIndex.get(copy.getIndex());
-        if (knownRole == null || knownRole.compareTo(role) < 0) {
-            rolesByCopyIndex.put(copy.getIndex(), role);
-            if (copy.isSettled()) {
-                checkOutcome(copy, role);
-            }
+        if (knownRole != null && knownRole.compareTo(role) >= 0) {
+            return false;
         }
+        rolesByCopyIndex.put(copy.getIndex(), role);
+        if (copy.isSettled()) {
+            checkOutcome(copy, role);
+        }
+        return true;
     }
 
     private void checkOutcome(Document copy, Role role) {

@@ -44,6 +44,13 @@ final class VisitTable {
         return visit;
     }
 
+    /** Adds a visit that continues {@code parent} in the next page of its document. */
+    int addPageVisit(int parent, Document nextPage) {
+        int visit = addVisit(getTerm(parent), getState(parent), nextPage, parent);
+        records.setField(visit, IS_IN_PROFILE, records.getField(parent, IS_IN_PROFILE));
+        return visit;
+    }
+
     int getTerm(int visit) {
         return records.getField(visit, TERM);
     }

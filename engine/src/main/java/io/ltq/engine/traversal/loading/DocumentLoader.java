@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.engine.rdf.PredicateFilter;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
+import io.ltq.engine.rdf.ResponseLinks;
 import io.ltq.engine.rdf.SourceDocument;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.spi.DelayAccount;
@@ -257,6 +258,10 @@ public final class DocumentLoader {
                 parser.addBlock(requestId, requester.getUrlTerm(requestId), fetched.body(), outcome);
             }
         } else {
+            String nextPageUrl = ResponseLinks.findNextPage(fetched.contentType());
+            if (nextPageUrl != null) {
+                listener.onNextPageFound(requestId, dictionary.internIri(nextPageUrl));
+            }
             SourceDocument source =
                     new SourceDocument(requester.decodeUrl(requestId), fetched.contentType(), fetched.body());
             bodyLoader.loadBody(requestId, source, Outcomes.ofDocument(fetched));

@@ -10,5 +10,8 @@ public interface LoadListener {
     /** Returns whether the listener has taken the document as {@code block}. If not, its triples follow. */
     boolean tryDeferDocument(int documentIndex, DocumentOutcome.Read outcome, byte[] block);
 
+    /** Precedes the outcome of a document whose response links to the next page {@code urlTerm}. */
+    void onNextPageFound(int documentIndex, int urlTerm);
+
     void onDocumentLoaded(int documentIndex, DocumentOutcome outcome, int[] triples);
 }

@@ -42,15 +42,6 @@ public final class PreviousQuery {
         return readUrls;
     }
 
-    /** Returns the target to which {@code url} redirected, at whatever age, or null. */
-    @Nullable
-    String findRedirectTarget(String url) {
-        RetainedDocument document = documents == null ? null : documents.findDocument(url);
-        return document != null && document.result() instanceof FetchResult.Redirected redirect
-                ? redirect.location()
-                : null;
-    }
-
     /**
      * Returns the result that replaces a request for {@code url}, or null. A recent failure becomes a skip.
      *

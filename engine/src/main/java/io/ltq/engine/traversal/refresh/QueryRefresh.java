@@ -29,10 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a query's documents need no request, which are requested early, and which are retained. It is the
- * fetcher of that query alone. Confined to the query's thread, apart from {@link #stageResult}.
+ * fetcher of that query alone. Confined to the query's thread, apart from {@link #stageResult} and {@link #addChangedResult}.
  */
 public final class QueryRefresh implements DocumentFetcher {
     private static final int PREFETCH_CANDIDATES_PER_BATCH = 1024;
+
+    /** After this wait for the {@link ChangedDocuments}, requests bypass all caches until those are resolved. */
+    private static final int MAX_HOLD_MILLIS = 1_000;
+
+    private static final int TIMEOUT_PER_HOLD = 4;
 
     private final RefreshPlan plan;
     private final DocumentFetcher fetcher;
@@ -42,6 +47,10 @@ public final class QueryRefresh implements DocumentFetcher {
     private final Int2LongMap reusedEntries;
     private final ChangedDocuments changed;
     private final PrefetchBuffer prefetches;
+    /** Separate from {@link #prefetches}, which may hold a cached version of a URL that has turned out to be changed. */
+    private final PrefetchBuffer changedResults;
+
+    private final Runnable wakeUpAction;
     private final Iterator<String> listedUrls;
     private final Iterator<String> previousUrls;
     private final Set<String> requiredUrls = new HashSet<>();
@@ -51,8 +60,15 @@ public final class QueryRefresh implements DocumentFetcher {
     private final Map<String, Long> reusedAtMillisByUrl = new HashMap<>();
 
     private @Nullable RefreshSession session;
+    private int holdEndMillis;
+    private boolean isHolding;
 
-    /** {@code reusedEntries} receives the {@code fetchedAt} of each reused manifest entry, by URL term. */
+    /**
+     * Creates the fetcher of one query.
+     *
+     * @param reusedEntries receives the {@code fetchedAt} of each reused manifest entry, by URL term
+     * @param wakeUpAction runs, on any thread, when {@link #resolveChangedDocuments} must be called again
+     */
     public QueryRefresh(
             RefreshPlan plan,
             DocumentFetcher fetcher,
@@ -60,16 +76,19 @@ public final class QueryRefresh implements DocumentFetcher {
             TimeSource time,
             UnaryOperator<String> podKeys,
             TermDictionary dictionary,
-            Int2LongMap reusedEntries) {
+            Int2LongMap reusedEntries,
+            Runnable wakeUpAction) {
+        this.wakeUpAction = wakeUpAction;
         this.dictionary = dictionary;
         this.reusedEntries = reusedEntries;
         this.plan = plan;
         prefetches = new PrefetchBuffer(podKeys);
+        changedResults = new PrefetchBuffer(podKeys);
         this.fetcher = fetcher;
         this.scope = scope;
         this.time = time;
         PreviousQuery previous = plan.previous();
-        changed = new ChangedDocuments(plan.request().changed(), previous);
+        changed = new ChangedDocuments(plan.request().changed());
         listedUrls = plan.prefetch().iterator();
         previousUrls = (previous == null ? Stream.<String>empty() : previous.streamReadUrls()).iterator();
     }
@@ -85,8 +104,37 @@ public final class QueryRefresh implements DocumentFetcher {
         return plan.previous() != null && plan.previous().allowsReuse();
     }
 
-    boolean isChanged(String url) {
-        return changed.containsUrl(url);
+    boolean mayBeChanged(String url) {
+        return !changed.isResolved() || changed.containsUrl(url);
+    }
+
+    /** Requests the changed URLs that are known so far, and returns whether the query's own requests must wait for them. */
+    public boolean resolveChangedDocuments(int nowMillis) {
+        if (changed.isResolved()) {
+            return false;
+        }
+        if (holdEndMillis == 0) {
+            holdEndMillis = nowMillis + Math.min(MAX_HOLD_MILLIS, plan.request().timeoutMs() / TIMEOUT_PER_HOLD);
+        }
+        RefreshSession openSession = requireNonNull(session);
+        for (String url = changed.takeUnrequestedUrl(); url != null; url = changed.takeUnrequestedUrl()) {
+            openSession.prefetchChangedDocument(url);
+        }
+        openSession.flushRequests();
+        isHolding = changed.isResolving() && nowMillis < holdEndMillis;
+        return isHolding;
+    }
+
+    /** Returns 0 unless the last call of {@link #resolveChangedDocuments} returned true. */
+    public int getHoldEndMillis() {
+        return isHolding ? holdEndMillis : 0;
+    }
+
+    /** Accepts the result of {@link RefreshSession#prefetchChangedDocument}. Thread-safe. */
+    void addChangedResult(String url, FetchResult result) {
+        changedResults.addResult(url, result);
+        changed.addResult(result);
+        wakeUpAction.run();
     }
 
     /** Must precede the request for {@code urlTerm}. Returns whether that document is changed. */
@@ -97,7 +145,7 @@ public final class QueryRefresh implements DocumentFetcher {
         } else if (isSeed) {
             seedUrls.add(url);
         }
-        return isChanged(url);
+        return changed.containsUrl(url);
     }
 
     /** Returns from when the request for {@code urlTerm}, which the rule reaches at {@code nowMillis}, counts as open. */
@@ -105,12 +153,15 @@ public final class QueryRefresh implements DocumentFetcher {
         return prefetches.estimateSendMillis(dictionary.decodeTerm(urlTerm).value(), nowMillis);
     }
 
-    /** Records the manifest entry of {@code document}. */
-    public void settleDocument(Document document) {
+    /** Records the manifest entry of {@code document}. {@code nextPageTerm} is the URL of its next page, or NONE. */
+    public void settleDocument(Document document, int nextPageTerm) {
         String url = dictionary.decodeTerm(document.getUrlTerm()).value();
         DocumentOutcome outcome = requireNonNull(document.getOutcome());
-        if (outcome instanceof DocumentOutcome.Redirected redirect) {
-            changed.recordRedirect(url, redirect.location());
+        // This response is not the prefetched one if the rule spells the URL differently, or has reached it earlier.
+        if (outcome instanceof DocumentOutcome.Redirected redirect && changed.containsUrl(url)) {
+            changed.addUrl(redirect.location());
+        } else if (nextPageTerm != TermDictionary.NONE && changed.containsUrl(url)) {
+            changed.addUrl(dictionary.decodeTerm(nextPageTerm).value());
         }
         if (plan.retained() != null) {
             plan.retained().settleDocument(url, outcome);
@@ -140,7 +191,7 @@ public final class QueryRefresh implements DocumentFetcher {
     }
 
     public long getRetainedBytes() {
-        return prefetches.getRetainedBytes();
+        return prefetches.getRetainedBytes() + changedResults.getRetainedBytes();
     }
 
     RefreshPlan getPlan() {
@@ -155,13 +206,17 @@ public final class QueryRefresh implements DocumentFetcher {
     @Nullable
     FetchResult takeResult(String url, FetchContext context) {
         reusedAtMillisByUrl.remove(url);
-        if (!plan.altersRequests() || isChanged(url)) {
+        if (!plan.altersRequests()) {
             return null;
         }
-        FetchResult prefetched = prefetches.takeResult(url);
+        boolean mayBeChanged = mayBeChanged(url);
+        FetchResult prefetched = (mayBeChanged ? changedResults : prefetches).takeResult(url);
         if (prefetched != null) {
             stageResult(url, prefetched, context);
             return prefetched;
+        }
+        if (mayBeChanged) {
+            return null;
         }
         RetainedDocument document = requiredUrls.contains(url) ? null : findReusable(url, context.predicates());
         if (document == null || (document.result() instanceof FetchResult.Missed && seedUrls.contains(url))) {
@@ -209,7 +264,9 @@ public final class QueryRefresh implements DocumentFetcher {
 
     private boolean shouldPrefetch(String url, @Nullable PredicateSet predicates) {
         byte[] bytes = url.getBytes(UTF_8);
-        return scope.containsUrl(bytes, 0, bytes.length) && !isChanged(url) && findReusable(url, predicates) == null;
+        return scope.containsUrl(bytes, 0, bytes.length)
+                && !changed.containsUrl(url)
+                && findReusable(url, predicates) == null;
     }
 
     private @Nullable RetainedDocument findReusable(String url, @Nullable PredicateSet predicates) {

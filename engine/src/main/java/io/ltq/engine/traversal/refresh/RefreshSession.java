@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class RefreshSession implements FetchSession {
     /** Above the indexes of documents, and below the ids of background requests. */
     private static final int FIRST_PREFETCH_ID = 1 << 29;
 
+    /** Further changed URLs yield to the query's own requests, since the rule may never reach them. */
+    private static final int MAX_URGENT_CHANGED_COUNT = 8;
+
     private final QueryRefresh refresh;
     private final FetchContext context;
     private final FetchListener listener;
@@ -36,11 +40,12 @@ final class RefreshSession implements FetchSession {
     private final FetchSession uncachedSession;
     private final List<FetchSession> sessions;
     private final Map<Integer, String> urlsByRequestId = new ConcurrentHashMap<>();
-    private final Map<Integer, String> urlsByPrefetchId = new ConcurrentHashMap<>();
+    private final Map<Integer, Consumer<FetchResult>> consumersByPrefetchId = new ConcurrentHashMap<>();
     /** Null unless the query is a batch query. */
     private final @Nullable YieldMeter yieldMeter;
 
     private int nextPrefetchId = FIRST_PREFETCH_ID;
+    private int changedCount;
 
     RefreshSession(
             QueryRefresh refresh,
@@ -64,11 +69,12 @@ final class RefreshSession implements FetchSession {
     @Override
     public void requestDocument(int requestId, String requestedUrl, FetchPriority priority) {
         Representation representation = Representation.ofUrl(requestedUrl);
+        String url = Objects.requireNonNullElse(DocumentScope.findDocumentUrl(requestedUrl), requestedUrl);
+        FetchSession target = refresh.mayBeChanged(url) ? uncachedSession : session;
         if (representation == Representation.JSON_LD_CONTEXT) {
-            sendRequest(session, requestId, requestedUrl, priority);
+            sendRequest(target, requestId, requestedUrl, priority);
             return;
         }
-        String url = Objects.requireNonNullElse(DocumentScope.findDocumentUrl(requestedUrl), requestedUrl);
         FetchResult result = representation == Representation.RDF ? refresh.takeResult(url, context) : null;
         if (result != null) {
             listener.onResult(requestId, result);
@@ -76,7 +82,7 @@ final class RefreshSession implements FetchSession {
         }
         // The pod's owner joins this request with a prefetch of the same URL that is still open.
         urlsByRequestId.put(requestId, url);
-        sendRequest(refresh.isChanged(url) ? uncachedSession : session, requestId, requestedUrl, priority);
+        sendRequest(target, requestId, requestedUrl, priority);
     }
 
     /** An owner that follows a hint knows nothing of reused, prefetched or changed documents. */
@@ -136,8 +142,16 @@ final class RefreshSession implements FetchSession {
     }
 
     void prefetchDocument(String url) {
-        urlsByPrefetchId.put(nextPrefetchId, url);
+        consumersByPrefetchId.put(
+                nextPrefetchId, result -> refresh.getPrefetches().addResult(url, result));
         session.requestDocument(nextPrefetchId++, url, FetchPriority.PREFETCH);
+    }
+
+    void prefetchChangedDocument(String url) {
+        boolean isUrgent = yieldMeter == null && ++changedCount <= MAX_URGENT_CHANGED_COUNT;
+        consumersByPrefetchId.put(nextPrefetchId, result -> refresh.addChangedResult(url, result));
+        uncachedSession.requestDocument(
+                nextPrefetchId++, url, isUrgent ? FetchPriority.URGENT : FetchPriority.PREFETCH);
     }
 
     @Nullable
@@ -153,9 +167,9 @@ final class RefreshSession implements FetchSession {
     }
 
     private void receiveResult(int requestId, FetchResult result) {
-        String prefetchedUrl = urlsByPrefetchId.remove(requestId);
-        if (prefetchedUrl != null) {
-            refresh.getPrefetches().addResult(prefetchedUrl, result);
+        Consumer<FetchResult> prefetchConsumer = consumersByPrefetchId.remove(requestId);
+        if (prefetchConsumer != null) {
+            prefetchConsumer.accept(result);
             return;
         }
         if (yieldMeter != null) {

@@ -74,7 +74,8 @@ class DeferredDocumentsTest {
 
         deferred.decodeDocument(document);
 
-        assertThat(Derivations.copyDocument(document).triples()).containsExactly(document.getUrlTerm(), name, link);
+        assertThat(Derivations.copyDocument(documents, document).triples())
+                .containsExactly(document.getUrlTerm(), name, link);
         addLike(URL);
         assertThat(rows).containsExactly("urn:link");
     }
