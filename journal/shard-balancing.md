@@ -65,3 +65,32 @@ Of six machines that refused a quarter of their load, one had 2.2 idle cores and
 
 The first two rows do not isolate the change: the collectors differed, and the fastest machine lost 0.3 cores to its host in the second. On 60 machines, 1.6% of the
 shards moved in 80 s. A node that recovers stops within the tolerance, at about four fifths of an equal share, where the delay rule restored all of it.
+
+## Only when a node falls behind
+On 20 machines at the reference load per node (309add1e), equal utilization was a main cause of late queries. Every node had at least 0.98 idle cores, yet each
+rerouted 10,000-14,000 requests in four minutes, and the shares ended between 2,188 and 4,327 shards. In about 30 of 79 traces of late rows, a follow list or post
+waited 0.7-1.5 s at a pod that was under its limit. Each move also empties the moved pods' cache.
+
+The samples of that run show why the weights never settled. A host takes over a core in episodes, and 9 of the 20 machines had one of 10-54 s within five minutes. Two
+rounds and a handover take 20 s, so the shards mostly left when the episode was over, and then came back.
+
+| Option | Verdict |
+| --- | --- |
+| React faster to utilization | Rejected on paper: more handovers, for nodes that delay nobody yet. Admission moves queries at no such cost |
+| A fixed threshold of delay for a fixed time | Rejected on paper: too slow for a backlog of seconds, or too eager for 30 ms |
+| Sum each node's delay beyond a tolerance, and move once the sum equals the cost of a handover | Chosen (`MemberWeight`) |
+
+The tolerance is twice the median delay plus 15 ms, and the cost is 0.4 s. A delay of 150 ms thus takes 40% of the shards after 4 s, one of 50 ms after about 20 s, and
+one of 30 ms never. The cost is an estimate: a handover makes about half of the queries late that start at 40% of a node's pods, for 9 s.
+
+Shards return after 150 s without delay and at no more than the median utilization, so a node that is slow in episodes keeps its lower share. A node in its first minute under load needs
+10 s. One that is new to the table starts at a quarter and doubles in the same way. A restarted node, and any in a cluster that still hashes all shards, gets its full share at once, and
+only then loses what it cannot serve.
+
+| `ShardBalancingTest`, five nodes on the simulated clock | Result |
+| --- | --- |
+| Speeds that differ by a factor of 2.3, with 15% noise, for 450 s | No move. The former rule equalized them |
+| One node saturates | It has 40% fewer shards within 12 s |
+| One node is at half speed for 20 s of every 80 | Its share never rises again in 400 s |
+
+The rule was not run on real machines before this entry. Its price: a node at half speed now stays just below saturation, where it had the median's utilization.

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.view.PermitTable;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardBalancingTest {
     private static final int SLOW_INDEX = 2;
+    private static final int NEW_INDEX = 5;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
 
@@ -26,7 +29,7 @@ class ShardBalancingTest {
         assertThat(computeLoad(SLOW_INDEX, 2).delaySeconds()).isZero();
 
         reportLoads(110, index -> computeLoad(index, index == SLOW_INDEX ? 2 : 1));
-        assertThat(getSharePercent(SLOW_INDEX)).isBetween(5, 11);
+        assertThat(getSharePercent(SLOW_INDEX)).isBetween(11, 14);
         assertThat(IntStream.of(0, 1, 3, 4).map(this::getSharePercent))
                 .allMatch(percent -> percent >= 20 && percent <= 23);
 
@@ -36,21 +39,53 @@ class ShardBalancingTest {
     }
 
     @Test
-    void unsaturatedMembersOfDifferentSpeedsBecomeEquallyBusyAndThenKeepTheirShards() {
+    void memberThatFallsBehindGivesUpShardsWithinTwelveSeconds() {
+        reportLoads(70, index -> computeLoad(index, 1));
+
+        reportLoads(12, index -> computeLoad(index, index == SLOW_INDEX ? 2.5 : 1));
+
+        assertThat(getSharePercent(SLOW_INDEX)).isBetween(11, 14);
+    }
+
+    @Test
+    void membersOfDifferentSpeedsKeepTheirShardsWhileTheyKeepUp() {
         double[] costs = {0.6, 0.9, 1, 1.1, 1.4};
         Random random = new Random(1);
-        IntFunction<MemberLoad> noisyLoads =
-                index -> computeLoad(index, costs[index] * (0.85 + 0.3 * random.nextDouble()));
-
-        reportLoads(150, noisyLoads);
-        DoubleSummaryStatistics utilizations = IntStream.range(0, 5)
-                .mapToDouble(index -> computeLoad(index, costs[index]).utilization())
-                .summaryStatistics();
-        assertThat(utilizations.getMax() - utilizations.getMin()).isLessThan(0.15);
-
         int viewVersion = cluster.getCoordinator().getView().version();
-        reportLoads(300, noisyLoads);
+
+        reportLoads(450, index -> computeLoad(index, costs[index] * (0.85 + 0.3 * random.nextDouble())));
+
         assertThat(cluster.getCoordinator().getView().version()).isEqualTo(viewVersion);
+    }
+
+    /** Each episode would cost two handovers if the member regained its shards in between. */
+    @Test
+    void memberThatIsSlowInEpisodesDoesNotOscillate() {
+        reportLoads(70, index -> computeLoad(index, 1));
+        List<Integer> percents = new ArrayList<>();
+
+        for (int second = 0; second < 400; second++) {
+            double cost = second % 80 < 20 ? 2 : 1;
+            reportLoads(1, index -> computeLoad(index, index == SLOW_INDEX ? cost : 1));
+            percents.add(getSharePercent(SLOW_INDEX));
+        }
+
+        assertThat(percents).isSortedAccordingTo(Comparator.reverseOrder());
+        assertThat(percents.get(percents.size() - 1)).isBetween(7, 14);
+    }
+
+    @Test
+    void newMemberTakesShardsAsItKeepsUp() {
+        reportLoads(20, index -> computeLoad(index, index == SLOW_INDEX ? 2 : 1));
+        reportLoads(60, index -> computeLoad(index, 1));
+        cluster.startNode(NEW_INDEX, SimulatedCluster.POLICY);
+        cluster.runUntilSettled();
+
+        reportLoads(60, index -> computeLoad(index, index == NEW_INDEX ? 3 : 1));
+        assertThat(getSharePercent(NEW_INDEX)).isBetween(3, 6);
+
+        reportLoads(40, index -> computeLoad(index, 1));
+        assertThat(getSharePercent(NEW_INDEX)).isBetween(14, 18);
     }
 
     @Test

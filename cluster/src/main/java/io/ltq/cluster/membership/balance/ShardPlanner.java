@@ -6,17 +6,15 @@ import com.google.common.base.Suppliers;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.view.ClusterView;
 import io.ltq.cluster.membership.view.Layout;
-import io.ltq.cluster.membership.view.MemberState;
 import io.ltq.cluster.membership.view.ShardTable;
 import io.ltq.fetch.pod.PodLocator;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Revises the shard table once per round, while the cluster is loaded. Each node then owns pods of few origins, so it
+ * Revises the shard table once per round and whenever a weight changes, while the cluster is loaded. Each node then owns pods of few origins, so it
  * sends few packets, and a share of the measured requests that fits its speed. See journal/origin-affinity.md.
  *
  * <p>Only the supervisor asks for the table, so no other node computes one. Confined to the membership thread, except for {@link #getDemand}.
@@ -44,6 +42,7 @@ public final class ShardPlanner {
     private int sampledLayoutVersion;
     private int sampleCount;
     private int roundingOffset;
+    private boolean hasDemand;
     private @Nullable Plan plan;
 
     public ShardDemand getDemand() {
@@ -52,16 +51,23 @@ public final class ShardPlanner {
 
     /** Takes one sample of the members' loads; expected once per second. A change of owners restarts the round. */
     public void recordLoads(ClusterView view, Map<Member, MemberLoad> loads) {
-        if (view.layout().version() != sampledLayoutVersion
-                || !view.layout().futureShards().equals(view.layout().shards())) {
-            sampledLayoutVersion = view.layout().version();
+        Layout layout = view.layout();
+        boolean isSettled = layout.futureShards().equals(layout.shards());
+        if (layout.version() != sampledLayoutVersion || !isSettled) {
+            sampledLayoutVersion = layout.version();
             sampleCount = 0;
-            weights.discardSamples();
         }
-        loads.forEach((member, load) -> weights.recordLoad(member.nodeId(), load));
-        if (++sampleCount == SAMPLES_PER_ROUND) {
+        boolean endsRound = ++sampleCount == SAMPLES_PER_ROUND;
+        if (endsRound) {
             sampleCount = 0;
-            endRound(view);
+            endRound(layout);
+        }
+        weights.updateMembers(layout);
+        if (hasDemand) {
+            weights.recordLoads(loads);
+            if (isSettled && (weights.adjustWeights() || endsRound)) {
+                planTable(view);
+            }
         }
     }
 
@@ -72,19 +78,13 @@ public final class ShardPlanner {
                 : view;
     }
 
-    private void endRound(ClusterView view) {
-        Layout layout = view.layout();
+    private void endRound(Layout layout) {
         boolean isLoaded = demand.drainCounts(requestCounts) >= MIN_REQUESTS_PER_SAMPLE * SAMPLES_PER_ROUND;
         long countPerMember = Arrays.stream(requestCounts).sum()
                 / Math.max(1, layout.registrations().size());
         // An existing table is revised at any load: this node runs few queries if it is the slow one.
-        if (countPerMember >= MIN_REQUESTS_PER_MEMBER
-                && (isLoaded || !layout.shards().ranges().isEmpty())) {
-            weights.adjustWeights();
-            planTable(view);
-        } else {
-            weights.discardSamples();
-        }
+        hasDemand = countPerMember >= MIN_REQUESTS_PER_MEMBER
+                && (isLoaded || !layout.shards().ranges().isEmpty());
         if (countPerMember > MAX_REQUESTS_PER_MEMBER) {
             // Half of the shards round up, so that the counts of 1 keep their weight.
             roundingOffset ^= 1;
@@ -94,13 +94,9 @@ public final class ShardPlanner {
 
     private void planTable(ClusterView view) {
         Layout layout = view.layout();
-        Map<String, Double> weightsByNodeId = new LinkedHashMap<>();
-        layout.registrations().stream()
-                .filter(registration -> registration.state() == MemberState.ACTIVE)
-                .map(registration -> registration.member().nodeId())
-                .forEach(nodeId -> weightsByNodeId.put(nodeId, weights.getWeight(nodeId)));
+        Map<String, Double> weightsByNodeId = weights.collectWeightsByNodeId();
         boolean suitsHashing = layout.shards().ranges().isEmpty()
-                && weights.areAllEqual()
+                && weightsByNodeId.values().stream().allMatch(weight -> weight == MemberWeight.FULL_WEIGHT)
                 && PodLocator.of(view.policy().policy()).getNamedOriginCount() < MIN_ORIGIN_COUNT;
         if (weightsByNodeId.size() > 1 && !suitsHashing) {
             long[] roundCounts = requestCounts.clone();
