@@ -7,7 +7,6 @@ import io.ltq.cluster.log.BookKeeperLogStore;
 import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.cluster.log.metadata.MemberFilter;
 import io.ltq.cluster.membership.ZooKeeperMembership;
-import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.spi.QueryLog;
@@ -57,7 +56,7 @@ final class Node implements AutoCloseable {
                 config.self(),
                 options.fetch.toPolicy().withIssuers(config.auth().issuers()),
                 options.cluster.toMembershipConfig(),
-                new ProtocolRange(Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION),
+                Frames.VERSIONS,
                 coordinators,
                 TimeSource.SYSTEM));
         engineLayer = new EngineLayer(

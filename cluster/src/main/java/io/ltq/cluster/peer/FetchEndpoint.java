@@ -3,7 +3,6 @@ package io.ltq.cluster.peer;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.CorruptedFrameException;
 
 /** Dispatches one connection's frames to this node's two roles on it, executor and owner. */
 record FetchEndpoint(
@@ -34,7 +33,9 @@ record FetchEndpoint(
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             case Frames.POD_PAUSE -> pauseRelay.readPause(input);
             case Frames.STORAGE_ROOT -> rootRelay.readRoot(input);
-            default -> throw new CorruptedFrameException("unknown frame type " + type);
+            default -> {
+                // The frame is an optional addition of a later release; see Frames.
+            }
         }
     }
 

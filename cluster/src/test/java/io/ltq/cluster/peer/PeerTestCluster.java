@@ -68,7 +68,7 @@ final class PeerTestCluster implements AutoCloseable {
         volatile long clockOffsetNanos;
         volatile boolean hasLease = true;
         volatile Executor backgroundExecutor = Runnable::run;
-        private final Member self;
+        private volatile Member self;
 
         private Node(int index, PeerConfig config, LocalFetcher localFetcher, int threadCount) throws IOException {
             clockOffsetNanos = Duration.ofDays(index).toNanos();
@@ -82,6 +82,11 @@ final class PeerTestCluster implements AutoCloseable {
                     task -> backgroundExecutor.execute(task),
                     this);
             self = new Member("node-" + index, 1, "127.0.0.1", fetcher.getPort(), 0, "unused");
+        }
+
+        /** Makes the other nodes connect to {@code port}. Call it before this node is a member. */
+        void advertisePort(int port) {
+            self = new Member(self.nodeId(), 1, "127.0.0.1", port, 0, "unused");
         }
 
         @Override

@@ -3,25 +3,31 @@ package io.ltq.cluster.peer.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.api.Json;
+import io.ltq.cluster.membership.view.ProtocolRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CodecException;
 import java.io.IOException;
 import java.util.function.ObjIntConsumer;
 
 /**
- * The peer protocol's frames: a 32-bit length, a type byte and a payload. Nodes with different {@link
- * #PROTOCOL_VERSION}s do not connect.
+ * The peer protocol's frames: a 32-bit length, a type byte and a payload. Nodes connect if their {@link #VERSIONS}
+ * overlap.
+ *
+ * <p>A reader skips frames of unknown types, and the bytes behind the fields that it knows. So a release may add either
+ * without a new version, provided that an older node can ignore them. {@link #REQUESTS}, {@link #FOLLOWED_LINKS} and {@link
+ * #BODY_CHUNK} are read to their end, and take no further field. Any other change raises the highest version, and is used
+ * only once {@link io.ltq.cluster.membership.Membership#findPeerProtocolVersion} has reached that.
  */
 public final class Frames {
-    public static final int PROTOCOL_VERSION = 4;
+    public static final ProtocolRange VERSIONS = new ProtocolRange(5, 5);
 
     /** The size of a frame's length and type. */
     public static final int HEADER_BYTES = Integer.BYTES + 1;
 
-    /** Both directions, first: protocol version, member. */
+    /** Both directions, first: lowest and highest protocol version, member. */
     static final byte HELLO = 0;
 
-    /** Both directions: load report. */
+    /** Both directions: the number of ticks until the next one, load report. */
     static final byte HEARTBEAT = 1;
 
     /** Both directions, last in a batch that has room for it: the sender's monotonic clock. */

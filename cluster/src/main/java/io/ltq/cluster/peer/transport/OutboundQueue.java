@@ -48,6 +48,7 @@ final class OutboundQueue {
     private boolean hasImmediateFlush;
     private boolean hasTimedFlush;
     private boolean hasForegroundMessage;
+    private boolean hasOnlyHeartbeats;
     private int unflushedIntervalCount;
     private boolean closed;
 
@@ -59,11 +60,21 @@ final class OutboundQueue {
 
     /** Thread-safe. The messages of one thread keep their order. */
     void addMessage(OutboundMessage message, FetchPriority priority) {
-        boolean isUrgent = priority == FetchPriority.URGENT;
         if (!channel.eventLoop().inEventLoop()) {
-            PacedEventLoop.postTask(channel.eventLoop(), () -> addMessage(message, priority), isUrgent);
+            PacedEventLoop.postTask(
+                    channel.eventLoop(), () -> addMessage(message, priority), priority == FetchPriority.URGENT);
             return;
         }
+        hasOnlyHeartbeats = false;
+        queueMessage(message, priority);
+    }
+
+    /** A batch of heartbeats alone starts no timer, whose wake-ups would be most of an idle connection's cost. */
+    void addHeartbeat(OutboundMessage message) {
+        queueMessage(message, FetchPriority.BACKGROUND);
+    }
+
+    private void queueMessage(OutboundMessage message, FetchPriority priority) {
         if (closed) {
             message.onDiscarded();
             return;
@@ -74,7 +85,7 @@ final class OutboundQueue {
             backlog.add(message);
         }
         hasForegroundMessage |= !priority.isBackground();
-        if (isUrgent || !hasTimedFlush || !backlog.isEmpty()) {
+        if (priority == FetchPriority.URGENT || !hasTimedFlush || !backlog.isEmpty()) {
             requestFlush();
         }
     }
@@ -174,7 +185,10 @@ final class OutboundQueue {
         }
         hasForegroundMessage = false;
         unflushedIntervalCount = 0;
-        scheduleFlush(nowNanos);
+        if (!hasOnlyHeartbeats) {
+            scheduleFlush(nowNanos);
+        }
+        hasOnlyHeartbeats = backlog.isEmpty() && buffers.isEmpty();
         return batch;
     }
 

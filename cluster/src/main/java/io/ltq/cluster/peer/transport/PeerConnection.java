@@ -10,7 +10,6 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.FetchTimes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -34,9 +33,8 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
     private static final int MAX_HELLO_BYTES = 4096;
-
-    // Timeouts count ticks, not time, so that a pause of this process does not make its peers look silent.
-    private static final int HEARTBEAT_TICKS = 2;
+    private static final long HANDSHAKE_TICKS = HANDSHAKE_TIMEOUT.dividedBy(TICK_INTERVAL);
+    private static final long SILENCE_TICKS = SILENCE_TIMEOUT.dividedBy(TICK_INTERVAL);
 
     private final Channel channel;
     private final TransportContext context;
@@ -44,8 +42,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
     private final BiFunction<Member, PeerConnection, PeerHandler> handlerFactory;
     private final PathDelayEstimator pathDelay = new PathDelayEstimator();
     private @Nullable PeerHandler handler;
-    private int tickCount;
-    private volatile int silentTickCount;
+    private final HeartbeatTimer heartbeats;
     private volatile byte @Nullable [] loadReport;
 
     PeerConnection(
@@ -54,10 +51,12 @@ public final class PeerConnection extends ByteToMessageDecoder {
         this.context = context;
         this.outbound = new OutboundQueue(channel, context, this::onBatchSent);
         this.handlerFactory = handlerFactory;
+        this.heartbeats = new HeartbeatTimer(channel.id().hashCode());
     }
 
     /** Queues {@code message} behind the earlier ones. Its {@code priority} bounds its wait for a batch. */
     public void sendMessage(OutboundMessage message, FetchPriority priority) {
+        heartbeats.recordUse();
         outbound.addMessage(message, priority);
     }
 
@@ -83,7 +82,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     /** Returns for how long the peer has been silent if it has missed a heartbeat, else 0. */
     private long getStallNanos() {
-        long silenceNanos = silentTickCount * TICK_INTERVAL.toNanos();
+        long silenceNanos = heartbeats.getSilentTickCount() * TICK_INTERVAL.toNanos();
         return silenceNanos < SIGNAL_LIFETIME.toNanos() ? 0 : silenceNanos;
     }
 
@@ -130,7 +129,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext handlerContext, ByteBuf input, List<Object> decoded) {
-        silentTickCount = 0;
+        heartbeats.recordInput();
         while (channel.isActive() && input.readableBytes() >= Integer.BYTES) {
             int length = input.getInt(input.readerIndex());
             if (length < 1 || (handler == null && length > MAX_HELLO_BYTES)) {
@@ -141,7 +140,7 @@ public final class PeerConnection extends ByteToMessageDecoder {
                 break;
             }
             int endIndex = input.skipBytes(Integer.BYTES).readerIndex() + length;
-            readFrame(input.readByte(), length - 1, input);
+            readFrame(input.readByte(), input);
             input.readerIndex(endIndex);
         }
         if (handler != null) {
@@ -149,21 +148,24 @@ public final class PeerConnection extends ByteToMessageDecoder {
         }
     }
 
-    private void readFrame(byte type, int payloadLength, ByteBuf input) {
+    private void readFrame(byte type, ByteBuf input) {
         if (handler == null) {
-            int version = type == Frames.HELLO ? input.readInt() : -1;
-            if (version != Frames.PROTOCOL_VERSION) {
-                throw new CorruptedFrameException(
-                        "expected peer protocol version " + Frames.PROTOCOL_VERSION + ", got " + version);
+            int minVersion = type == Frames.HELLO ? input.readInt() : -1;
+            int maxVersion = type == Frames.HELLO ? input.readInt() : -1;
+            if (minVersion > Frames.VERSIONS.maxVersion() || maxVersion < Frames.VERSIONS.minVersion()) {
+                throw new CorruptedFrameException("expected peer protocol " + Frames.VERSIONS + ", got versions "
+                        + minVersion + " to " + maxVersion);
             }
             handler = handlerFactory.apply(Frames.readJson(input, Member.class), this);
         } else if (type == Frames.HEARTBEAT) {
-            loadReport = ByteBufUtil.getBytes(input, input.readerIndex(), payloadLength);
+            heartbeats.recordHeartbeat(input.readInt());
+            loadReport = Frames.readBytes(input);
         } else if (type == Frames.TIMESTAMP) {
             pathDelay.recordBatch(input.readLong(), context.time().getNanos());
         } else if (type == Frames.CLOCK_DIFFERENCE) {
             pathDelay.recordPeerDifference(input.readLong());
         } else {
+            heartbeats.recordUse();
             handler.onFrame(type, input);
         }
     }
@@ -176,36 +178,31 @@ public final class PeerConnection extends ByteToMessageDecoder {
 
     private void writeHello(ByteBuf output) {
         int startIndex = Frames.beginFrame(output, Frames.HELLO);
-        output.writeInt(Frames.PROTOCOL_VERSION);
+        output.writeInt(Frames.VERSIONS.minVersion()).writeInt(Frames.VERSIONS.maxVersion());
         Frames.writeJson(output, context.membership().getSelf());
         Frames.endFrame(output, startIndex);
     }
 
     /** Both frames are one message, so that they share a packet. */
-    private void sendHeartbeat() {
+    private void sendHeartbeat(int intervalTicks) {
         boolean hasDifference = pathDelay.hasSample();
         long differenceNanos = pathDelay.getLastDifferenceNanos() + getStallNanos();
-        sendMessage(
-                output -> {
-                    writeHeartbeat(output);
-                    if (hasDifference) {
-                        Frames.writeFrame(output, Frames.CLOCK_DIFFERENCE, differenceNanos);
-                    }
-                },
-                FetchPriority.BACKGROUND);
+        outbound.addHeartbeat(output -> {
+            writeHeartbeat(output, intervalTicks);
+            if (hasDifference) {
+                Frames.writeFrame(output, Frames.CLOCK_DIFFERENCE, differenceNanos);
+            }
+        });
     }
 
-    private void writeHeartbeat(ByteBuf output) {
+    private void writeHeartbeat(ByteBuf output, int intervalTicks) {
         int startIndex = Frames.beginFrame(output, Frames.HEARTBEAT);
-        output.writeBytes(context.loadSupplier().get());
+        Frames.writeBytes(output.writeInt(intervalTicks), context.loadSupplier().get());
         Frames.endFrame(output, startIndex);
     }
 
-    /** The ticks of all connections fall on multiples of their period, so that they share a wake-up. */
     private void scheduleTick() {
-        long intervalNanos = TICK_INTERVAL.toNanos();
-        long delayNanos = intervalNanos - Math.floorMod(context.time().getNanos(), intervalNanos);
-        channel.eventLoop().schedule(this::runTick, delayNanos, TimeUnit.NANOSECONDS);
+        channel.eventLoop().schedule(this::runTick, context.getTickDelayNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void runTick() {
@@ -213,17 +210,17 @@ public final class PeerConnection extends ByteToMessageDecoder {
             return;
         }
         scheduleTick();
-        int silentTicks = silentTickCount + 1;
-        silentTickCount = silentTicks;
-        if (silentTicks > (handler == null ? HANDSHAKE_TIMEOUT : SILENCE_TIMEOUT).dividedBy(TICK_INTERVAL)) {
+        int intervalTicks = heartbeats.advanceTick(context.countPeers());
+        int silentTicks = heartbeats.getSilentTickCount();
+        if (silentTicks > (handler == null ? HANDSHAKE_TICKS : SILENCE_TICKS)) {
             LOG.warn(
                     "Closing the peer connection with {}: silent for {} ms",
                     channel.remoteAddress(),
                     silentTicks * TICK_INTERVAL.toMillis());
             close();
         } else if (handler != null) {
-            if (tickCount++ % HEARTBEAT_TICKS == 0) {
-                sendHeartbeat();
+            if (intervalTicks != HeartbeatTimer.NOT_DUE) {
+                sendHeartbeat(intervalTicks);
             }
             handler.onTick();
         }

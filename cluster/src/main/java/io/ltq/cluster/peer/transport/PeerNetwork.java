@@ -147,7 +147,7 @@ public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
                         reconcileConnections();
                     }
                 },
-                ClusterTimes.TICK_INTERVAL.toNanos(),
+                context.getTickDelayNanos(),
                 TimeUnit.NANOSECONDS);
     }
 

@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer.transport;
 
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
 import java.util.concurrent.Executor;
@@ -20,5 +21,11 @@ public record TransportContext(
     /** Returns the number of other members, and at least 1, so that a limit can be divided among them. */
     public int countPeers() {
         return Math.max(1, membership.getMembers().size() - 1);
+    }
+
+    /** Returns the time to the next tick. All ticks fall on multiples of their period, so that they share a wake-up. */
+    long getTickDelayNanos() {
+        long intervalNanos = ClusterTimes.TICK_INTERVAL.toNanos();
+        return intervalNanos - Math.floorMod(time.getNanos(), intervalNanos);
     }
 }
