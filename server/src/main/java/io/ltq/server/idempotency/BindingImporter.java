@@ -57,7 +57,7 @@ final class BindingImporter {
     private void endImport(Coverage.Import ended, @Nullable PageReply lastReply, @Nullable Throwable failure) {
         activeSources.remove(ended.source());
         if (lastReply != null) {
-            registrar.recordImport(ended, lastReply.missedSourceAgesMillis());
+            registrar.recordImport(ended, lastReply);
             registrar.advanceCatchUp();
         } else {
             LOG.debug("Cannot import idempotency keys from {}", ended.source().nodeId(), failure);

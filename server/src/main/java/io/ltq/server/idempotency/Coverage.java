@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * list by then. From there on it covers a key for as long as it is the key's registrar without interruption. A start or
  * a removal from the cluster leaves it with no key. Another node's departure needs new imports only if it gives this node keys.
  *
+ * <p>Those imports ask only the two remaining registrars of each gained key, so a departure costs a bounded number of calls
+ * in a cluster of any size. The other members matter if a key has lost two registrars, or if one of the two is not
+ * {@linkplain #isAuthoritative authoritative}: the binding may then lie on a node that a joining one has displaced.
+ *
  * <p>Imports find nothing of a key whose registrars are all absent, as while a whole cluster starts. Their member list
  * is then kept as a <i>gap</i>, and such a key is covered only if its first use cannot have preceded the gap. If two of three
  * are absent, the third may just have missed a binding, which only a strict proposal takes into account.
@@ -47,6 +51,13 @@ final class Coverage {
     private final Map<Member, Set<String>> departedIdsBySource = new HashMap<>();
 
     private final Set<Member> pendingSources = new LinkedHashSet<>();
+
+    /** The pending sources that are not asked, and count as imported once all others have replied as authoritative. */
+    private final Set<Member> reserveSources = new HashSet<>();
+
+    /** Whether the pending imports, until the last has ended, need every member. */
+    private boolean needsAllSources;
+
     private final MissedImports missedImports;
     private final List<Gap> gaps = new ArrayList<>();
     private MemberSet members = MemberSet.EMPTY;
@@ -94,6 +105,7 @@ final class Coverage {
                     .forEach(this::expectImport);
         }
         pendingSources.clear();
+        reserveSources.clear();
         if (!members.contains(self)) {
             departedIdsBySource.clear();
             nodesSinceCatchUp = MemberSet.EMPTY.rendezvous();
@@ -131,10 +143,11 @@ final class Coverage {
                             .immutableCopy());
             boolean needsImport = !departedIds.isEmpty()
                     && (gains.computeIfAbsent(
-                                    departedIds, ids -> members.rendezvous().hasGainedKeys(selfId, ids))
-                            || !missedImports
-                                    .listSourceIds(source.nodeId(), KeyRegistry.MAX_PROPOSAL_AGE)
-                                    .isEmpty());
+                                    departedIds,
+                                    ids -> !members.rendezvous()
+                                            .listGainedKeys(selfId, ids)
+                                            .isEmpty())
+                            || hasMissedSources(source));
             return needsImport ? departedIds : Set.of();
         });
         for (Member member : members.members()) {
@@ -143,6 +156,38 @@ final class Coverage {
                 pendingSources.add(member);
             }
         }
+        selectReserveSources(Set.copyOf(departedIdsBySource.values()));
+    }
+
+    private void selectReserveSources(Set<Set<String>> departedIdSets) {
+        Set<String> departedIds = departedIdSets.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        Set<String> remainingIds = hasCaughtUp && !needsAllSources
+                ? members.rendezvous().findRemainingRegistrars(selfId, departedIds)
+                : null;
+        needsAllSources = remainingIds == null;
+        if (remainingIds != null) {
+            pendingSources.stream()
+                    .filter(source -> departedIdsBySource.containsKey(source)
+                            && !remainingIds.contains(Rendezvous.formatId(source))
+                            && !hasMissedSources(source))
+                    .forEach(reserveSources::add);
+        }
+        releaseReserveSources();
+    }
+
+    private void releaseReserveSources() {
+        if (pendingSources.size() == reserveSources.size()) {
+            reserveSources.forEach(source -> departedIdsBySource.put(source, Set.of()));
+            pendingSources.clear();
+            reserveSources.clear();
+            needsAllSources = false;
+        }
+    }
+
+    private boolean hasMissedSources(Member member) {
+        return !missedImports
+                .listSourceIds(member.nodeId(), KeyRegistry.MAX_PROPOSAL_AGE)
+                .isEmpty();
     }
 
     private void expectImport(String sourceId) {
@@ -153,6 +198,14 @@ final class Coverage {
 
     boolean hasCaughtUp() {
         return hasCaughtUp;
+    }
+
+    /** Returns whether this node has imported every binding of its keys, apart from those that their other registrars hold. */
+    boolean isAuthoritative() {
+        return hasCaughtUp
+                && !needsAllSources
+                && departedIdsBySource.keySet().containsAll(pendingSources)
+                && !hasMissedSources(self);
     }
 
     Map<String, Long> reportMissedSources() {
@@ -172,6 +225,7 @@ final class Coverage {
 
     List<Import> listPendingImports() {
         return pendingSources.stream()
+                .filter(source -> !reserveSources.contains(source))
                 .map(source -> new Import(
                         source,
                         members.fingerprint(),
@@ -188,12 +242,18 @@ final class Coverage {
     }
 
     /** A departure since the start of {@code completed} has given this node keys for which it did not ask. */
-    void recordImport(Import completed, Map<String, Long> missedSourceAgesMillis) {
+    void recordImport(Import completed, Map<String, Long> missedSourceAgesMillis, boolean isSourceAuthoritative) {
         if (completed.departureCount() != departureCount) {
             return;
         }
         departedIdsBySource.put(completed.source(), Set.of());
         pendingSources.remove(completed.source());
+        reserveSources.remove(completed.source());
+        if (!isSourceAuthoritative && !reserveSources.isEmpty()) {
+            needsAllSources = true;
+            reserveSources.clear();
+        }
+        releaseReserveSources();
         missedImports.recordReport(completed.source().nodeId(), missedSourceAgesMillis);
         missedImports.removeSource(completed.source().nodeId());
         if (!hasCaughtUp) {

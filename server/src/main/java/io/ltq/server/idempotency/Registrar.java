@@ -85,24 +85,24 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
     public CompletableFuture<PageReply> readPage(PageRequest request) {
         MemberSet members;
         Map<String, Long> missedSources;
+        boolean isAuthoritative;
         synchronized (this) {
             members = updateMembers();
             if (members.fingerprint() != request.memberFingerprint()) {
                 return createRefusal("has other members");
             }
             missedSources = coverage.reportMissedSources();
+            isAuthoritative = coverage.isAuthoritative();
         }
         return CompletableFuture.supplyAsync(() -> scanTable(request, members.rendezvous()), pageReader)
-                .thenApply(page -> new PageReply(page, missedSources));
+                .thenApply(page -> new PageReply(page, missedSources, isAuthoritative));
     }
 
     private BindingTable.Page scanTable(PageRequest request, Rendezvous current) {
-        Rendezvous former = current.withIds(request.departedIds());
         return store.table.readPage(
                 request.position(),
                 PAGE_SIZE,
-                key -> current.isRegistrar(request.registrarId(), key)
-                        && (request.departedIds().isEmpty() || !former.isRegistrar(request.registrarId(), key)));
+                current.createImportFilter(request.registrarId(), request.departedIds()));
     }
 
     /** Adopts and returns the current members. */
@@ -120,8 +120,8 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
         return coverage.listPendingImports();
     }
 
-    synchronized void recordImport(Coverage.Import completed, Map<String, Long> missedSourceAgesMillis) {
-        coverage.recordImport(completed, missedSourceAgesMillis);
+    synchronized void recordImport(Coverage.Import completed, PageReply lastReply) {
+        coverage.recordImport(completed, lastReply.missedSourceAgesMillis(), lastReply.isAuthoritative());
     }
 
     /** Takes no lock, because every new query asks. */

@@ -25,8 +25,8 @@ interface RegistrarCalls {
      */
     record PageRequest(String registrarId, long memberFingerprint, Set<String> departedIds, long position) {}
 
-    /** {@code missedSourceAgesMillis} is the sender's {@link MissedImports#createReport}. */
-    record PageReply(BindingTable.Page page, Map<String, Long> missedSourceAgesMillis) {}
+    /** {@code missedSourceAgesMillis} is the sender's {@link MissedImports#createReport}; see also {@link Coverage#isAuthoritative}. */
+    record PageReply(BindingTable.Page page, Map<String, Long> missedSourceAgesMillis, boolean isAuthoritative) {}
 
     /** Returns the binding for which the registrar votes. The future fails if it abstains. */
     CompletableFuture<KeyBinding> requestVote(Proposal proposal);

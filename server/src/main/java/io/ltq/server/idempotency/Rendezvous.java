@@ -7,10 +7,12 @@ import io.ltq.cluster.Member;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -99,12 +101,37 @@ final class Rendezvous {
         return isRegistrar(Arrays.binarySearch(sortedIds, registrarId), key.getMostSignificantBits());
     }
 
-    /** Returns whether {@code registrarId} has a key that it would not have if {@code departedIds} were still present. */
-    boolean hasGainedKeys(String registrarId, Set<String> departedIds) {
+    /** Accepts the keys that {@code registrarId} has gained from {@code departedIds}, or all its keys if that is empty. */
+    Predicate<UUID> createImportFilter(String registrarId, Set<String> departedIds) {
         Rendezvous former = withIds(departedIds);
-        return LongStream.range(0, SLOT_COUNT)
+        return key -> isRegistrar(registrarId, key) && (departedIds.isEmpty() || !former.isRegistrar(registrarId, key));
+    }
+
+    /** Returns one key of each slot that {@code registrarId} would not have if {@code departedIds} were still present. */
+    List<UUID> listGainedKeys(String registrarId, Set<String> departedIds) {
+        return LongStream.range(0, departedIds.isEmpty() ? 0 : SLOT_COUNT)
                 .mapToObj(slot -> new UUID(slot, 0))
-                .anyMatch(key -> isRegistrar(registrarId, key) && !former.isRegistrar(registrarId, key));
+                .filter(createImportFilter(registrarId, departedIds))
+                .toList();
+    }
+
+    /**
+     * Returns the other registrars of the keys that {@code registrarId} has gained from {@code departedIds}, or null if one of
+     * these keys has lost a majority of its registrars.
+     */
+    @Nullable
+    Set<String> findRemainingRegistrars(String registrarId, Set<String> departedIds) {
+        Rendezvous former = withIds(departedIds);
+        Set<String> remainingIds = new HashSet<>();
+        for (UUID key : listGainedKeys(registrarId, departedIds)) {
+            List<String> keyRegistrarIds =
+                    former.selectRegistrars(key).stream().filter(ids::contains).toList();
+            if (keyRegistrarIds.size() <= REGISTRAR_COUNT / 2) {
+                return null;
+            }
+            remainingIds.addAll(keyRegistrarIds);
+        }
+        return remainingIds;
     }
 
     /** Counts the nodes with a higher score, and so rejects most keys after a few of them. */

@@ -80,7 +80,7 @@ class RendezvousTest {
                 .filter(self -> {
                     Coverage coverage = new Coverage(self, List.of(), TimeSource.SYSTEM);
                     coverage.updateMembers(members);
-                    coverage.listPendingImports().forEach(pending -> coverage.recordImport(pending, Map.of()));
+                    coverage.listPendingImports().forEach(pending -> coverage.recordImport(pending, Map.of(), true));
                     coverage.completeCatchUp();
                     coverage.updateMembers(survivors);
                     return !coverage.listPendingImports().isEmpty();
