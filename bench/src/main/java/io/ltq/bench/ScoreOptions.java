@@ -6,6 +6,7 @@ import io.ltq.bench.machine.TimeReport;
 import io.ltq.bench.record.RunRecord;
 import io.ltq.bench.score.PairedReport;
 import io.ltq.bench.score.QueryTable;
+import io.ltq.bench.score.RecoveryReport;
 import io.ltq.bench.score.RunScore;
 import io.ltq.bench.score.RunScorer;
 import io.ltq.bench.score.ScoreReport;
@@ -29,8 +30,15 @@ final class ScoreOptions {
             names = "--fault-at",
             paramLabel = "UNIX_TIME",
             converter = UnixTimeConverter.class,
-            description = "Scores the queries that were running at this time separately.")
+            description = "Scores the queries that were running at this time separately, and reports the recovery.")
     private @Nullable Long faultEpochMillis;
+
+    @Option(
+            names = "--return-at",
+            paramLabel = "UNIX_TIME",
+            converter = UnixTimeConverter.class,
+            description = "With --fault-at: when the failed nodes were restored. Reports a second dip separately.")
+    private @Nullable Long returnEpochMillis;
 
     @Option(
             names = "--control",
@@ -74,6 +82,13 @@ final class ScoreOptions {
             VisitReport visits = VisitReport.of(visitSteps, run.getMeasuredRange());
             report += "\n\n" + visits.formatReport();
             hasPassed &= visits.isWithinBounds();
+        }
+        if (faultEpochMillis != null) {
+            report += "\n\n"
+                    + RecoveryReport.formatReport(
+                            scorer.getMeasuredQueries(), run.getMeasuredRange(), faultEpochMillis, returnEpochMillis);
+        } else if (returnEpochMillis != null) {
+            throw new IllegalArgumentException("--return-at requires --fault-at");
         }
         if (controlDirectory != null) {
             if (faultEpochMillis == null) {
