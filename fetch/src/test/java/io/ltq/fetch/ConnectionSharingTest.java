@@ -38,11 +38,11 @@ class ConnectionSharingTest extends LoopbackFixture {
 
     /** The proxy chooses a backend by the name in the handshake, and its default backend lacks the pods named "other". */
     @ParameterizedTest
-    @ValueSource(ints = {421, 404, 403})
+    @ValueSource(ints = {421, 404, 403, 302, 200, 503})
     void repeatsMisdirectedRequestOverOwnConnection(int status) throws Exception {
         startProvider(Protocol.HTTP_2, call -> {
             if (isShared(call) && getHostLabel(call).startsWith("other")) {
-                call.sendStatus(status);
+                call.sendStatus(status, "content-type", "text/html", "location", "/sign-up");
             } else {
                 sendHostLabel(call);
             }
@@ -57,22 +57,35 @@ class ConnectionSharingTest extends LoopbackFixture {
     }
 
     @Test
-    void verifiesFewMissingDocumentsOnceServerHasBeenRight() throws Exception {
+    void repeatsErrorOnlyUntilHostHasServedDocument() throws Exception {
         startProvider(Protocol.HTTP_2, call -> {
-            if (getHostLabel(call).startsWith("missing")) {
+            if (call.path().endsWith("missing")) {
                 call.sendStatus(404);
             } else {
                 sendHostLabel(call);
             }
         });
         waitUntilShared();
-        fetchDocuments(createUrls(HOST_COUNT, index -> getUrl("missing" + index)), null);
 
-        List<FetchResult> results =
-                fetchDocuments(createUrls(HOST_COUNT, index -> getUrl("missinglater" + index)), null);
+        assertThat(fetchDocument(getUrl("pod") + "-first-missing")).isInstanceOf(FetchResult.Absent.class);
+        assertThat(getBodyText(fetchDocument(getUrl("pod")))).isEqualTo("pod");
+        assertThat(fetchDocument(getUrl("pod") + "-second-missing")).isInstanceOf(FetchResult.Absent.class);
 
-        assertThat(results).hasOnlyElementsOfType(FetchResult.Absent.class);
-        assertThat(listCalls("missinglater")).hasSizeBetween(HOST_COUNT + 1, HOST_COUNT + 5);
+        assertThat(listCalls("pod"))
+                .extracting(ConnectionSharingTest::isShared)
+                .containsExactly(true, false, true, true);
+    }
+
+    @Test
+    void sharesNothingForOnlyHostThatAcceptsBearerTokens() throws Exception {
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+        List<String> bearerOrigins = List.of("https://trusted.pods.test:" + server.getPort());
+        policy = new FetchPolicy(policy.podPatterns(), policy.allowedOrigins(), bearerOrigins, List.of(), true);
+        waitUntilShared();
+
+        assertThat(getBodyText(fetchDocument(getUrl("trusted")))).isEqualTo("trusted");
+
+        assertThat(listCalls("trusted")).noneMatch(ConnectionSharingTest::isShared);
     }
 
     @Test

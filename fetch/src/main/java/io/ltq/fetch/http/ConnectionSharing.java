@@ -3,22 +3,26 @@ package io.ltq.fetch.http;
 import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
 import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.ltq.engine.rdf.RdfSyntax;
+import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpStatusClass;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * host resolves to that server's address, and the address guard permits that. {@link Connector} checks the certificate of each
  * connection. Any other request, and any for which sharing fails, uses a connection to its own host.
  *
+ * <p>Invariant: until the shared server has served an RDF document of a host, none of its other responses for that host is a
+ * result. A proxy that routes by the TLS server name leads to a default backend, which answers unknown hosts with any status.
+ *
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
 final class ConnectionSharing {
@@ -38,7 +45,8 @@ final class ConnectionSharing {
     /** About 30 MB. An evicted host is resolved again. */
     private static final int MAX_HOST_COUNT = 1 << 17;
 
-    private record ClientError(DocumentUrl url, String user, int status) {}
+    /** A host with more repeated requests uses its own connections for all. */
+    private static final int MAX_REPEATED_URL_COUNT = SendAuthority.POD_PERMIT_COUNT;
 
     /** Where one host's requests go. */
     private static final class HostRoute {
@@ -52,9 +60,11 @@ final class ConnectionSharing {
         @Nullable
         List<Exchange> waitingExchanges;
 
-        /** Null unless this response of {@link #server} is being verified over the host's own connection. */
-        @Nullable
-        ClientError unverifiedError;
+        /** Those whose response from {@link #server} was discarded. They are requested over the host's own connections. */
+        Set<DocumentUrl> repeatedUrls = Set.of();
+
+        /** Until when the responses of {@link #server} are known to be this host's. */
+        long trustedUntilNanos;
 
         HostRoute(long createdNanos) {
             this.createdNanos = createdNanos;
@@ -66,6 +76,8 @@ final class ConnectionSharing {
 
     /** Oldest first. */
     private final Map<OriginRules, HostRoute> routes = new LinkedHashMap<>();
+
+    private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
 
     ConnectionSharing(PodHttpClient client) {
         this.client = client;
@@ -81,9 +93,8 @@ final class ConnectionSharing {
             return;
         }
         HostRoute route = routes.get(rules);
-        if (route == null && !rules.blocked() && listServers(rules).stream().anyMatch(SharedServer::isSharing)) {
-            route = addRoute(rules);
-            resolveRoute(rules, route);
+        if (route == null || client.clock.getNanos() - route.createdNanos >= HINT_LIFETIME_NANOS) {
+            route = mayShare(exchange) ? resolveRoute(rules, route) : null;
         }
         if (route == null) {
             client.submitToServer(exchange, null);
@@ -112,57 +123,91 @@ final class ConnectionSharing {
         }
     }
 
-    /** Returns whether the response with {@code status}, which came through {@code pool}, may be from another host's server. */
-    boolean isMisdirected(Exchange exchange, OriginPool pool, int status) {
+    /** Returns whether {@code head}, which came through {@code pool}, may be from another host's server and is to be discarded. */
+    boolean isMisdirected(Exchange exchange, OriginPool pool, ResponseHead head) {
+        long nowNanos = client.clock.getNanos();
         SharedServer server = pool.endpoint.server();
+        HostRoute route = routes.get(exchange.getRules());
         if (server == null) {
-            recordOwnResponse(exchange, status);
+            if (route != null && route.repeatedUrls.contains(exchange.getUrl()) && isDocument(head)) {
+                recordMisdirection(route, nowNanos);
+            }
             return false;
         }
-        if (status == HttpResponseStatus.MISDIRECTED_REQUEST.code()) {
-            HostRoute previous = routes.get(exchange.getRules());
-            if (previous == null || previous.server != null) {
-                server.recordMisdirection(client.clock.getNanos());
-            }
-            addRoute(exchange.getRules());
+        route = route == null ? addRoute(exchange.getRules()) : route;
+        if (head.getStatus() == HttpResponseStatus.MISDIRECTED_REQUEST.code()) {
+            recordMisdirection(route, nowNanos);
             return true;
         }
-        if (HttpStatusClass.CLIENT_ERROR.contains(status)
-                && status != HttpResponseStatus.TOO_MANY_REQUESTS.code()
-                && server.shouldVerifyError()) {
-            HostRoute route = addRoute(exchange.getRules());
-            route.server = server;
-            route.unverifiedError = new ClientError(exchange.getUrl(), exchange.getUser(), status);
-            return true;
+        if (isDocument(head)) {
+            route.trustedUntilNanos = server.equals(route.server) ? nowNanos + HINT_LIFETIME_NANOS : 0;
+            server.recordDocument(nowNanos);
+            return false;
         }
-        return false;
+        if (nowNanos < route.trustedUntilNanos && server.equals(route.server)) {
+            return false;
+        }
+        if (forbidsImmediateRetry(head)) {
+            route.server = null;
+            return false;
+        }
+        route.repeatedUrls = route.repeatedUrls.isEmpty() ? new HashSet<>() : route.repeatedUrls;
+        route.repeatedUrls.add(exchange.getUrl());
+        route.server = route.repeatedUrls.size() > MAX_REPEATED_URL_COUNT ? null : route.server;
+        return true;
     }
 
     void removeExpiredEntries(long nowNanos) {
         Iterator<HostRoute> iterator = routes.values().iterator();
         while (iterator.hasNext()
-                && (nowNanos - iterator.next().createdNanos >= HINT_LIFETIME_NANOS || routes.size() > MAX_HOST_COUNT)) {
+                && (nowNanos - iterator.next().createdNanos >= 2 * HINT_LIFETIME_NANOS
+                        || routes.size() > MAX_HOST_COUNT)) {
             iterator.remove();
         }
         serversByProvider.values().removeIf(servers -> {
-            servers.removeIf(server -> server.isExpired(nowNanos));
+            servers.removeIf(server -> server.reviewExpiry(nowNanos));
             return servers.isEmpty();
         });
     }
 
-    private void recordOwnResponse(Exchange exchange, int status) {
-        HostRoute route = routes.get(exchange.getRules());
-        if (route == null || route.server == null) {
-            return;
+    /** A default backend may receive a bearer token only if the policy gives it to any host of the provider. */
+    private boolean mayShare(Exchange exchange) {
+        OriginRules rules = exchange.getRules();
+        return !rules.blocked()
+                && listServers(rules).stream().anyMatch(SharedServer::isSharing)
+                && (!rules.acceptsBearer()
+                        || exchange.getOtherRules(requireNonNull(rules.provider()))
+                                .acceptsBearer());
+    }
+
+    private boolean isDocument(ResponseHead head) {
+        String contentType = head.getField(ResponseHead.Field.CONTENT_TYPE);
+        if (head.getStatus() != HttpResponseStatus.OK.code() || contentType == null) {
+            return head.getStatus() == HttpResponseStatus.NOT_MODIFIED.code();
         }
-        ClientError error = route.unverifiedError;
-        if (error != null
-                && error.url().equals(exchange.getUrl())
-                && error.user().equals(exchange.getUser())) {
-            boolean confirmed = status == error.status();
-            route.server.recordVerification(confirmed, client.clock.getNanos());
-            route.unverifiedError = null;
-            route.server = confirmed ? route.server : null;
+        if (!contentType.equals(lastRdfContentType)) {
+            // Any server may answer with plain JSON.
+            RdfSyntax syntax = RdfSyntax.findByContentType(contentType);
+            if (syntax == null || syntax == RdfSyntax.JSON) {
+                return false;
+            }
+            lastRdfContentType = contentType;
+        }
+        return true;
+    }
+
+    /** These responses pause the pod or hold a permit, and never make an answer complete. */
+    private static boolean forbidsImmediateRetry(ResponseHead head) {
+        return head.getStatus() == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+                || head.getStatus() == HttpResponseStatus.GATEWAY_TIMEOUT.code()
+                || (head.getStatus() == HttpResponseStatus.SERVICE_UNAVAILABLE.code()
+                        && head.getField(ResponseHead.Field.RETRY_AFTER) != null);
+    }
+
+    private static void recordMisdirection(HostRoute route, long nowNanos) {
+        if (route.server != null) {
+            route.server.recordMisdirection(nowNanos);
+            route.server = null;
         }
     }
 
@@ -175,22 +220,28 @@ final class ConnectionSharing {
     }
 
     /** After an error or a slow lookup the host uses its own connections, whose attempts report the cause and have timeouts. */
-    private void resolveRoute(OriginRules rules, HostRoute route) {
+    private HostRoute resolveRoute(OriginRules rules, @Nullable HostRoute previous) {
+        HostRoute route = addRoute(rules);
         route.waitingExchanges = new ArrayList<>();
         CompletableFuture<List<InetAddress>> lookup = client.connector.resolvePermittedAddresses(rules);
         if (!lookup.isDone()) {
             Future<?> timer = client.eventLoop.schedule(() -> lookup.cancel(false), LATE_NANOS, NANOSECONDS);
             lookup.whenComplete((addresses, error) -> timer.cancel(false));
         }
-        lookup.whenComplete((addresses, error) -> completeRoute(rules, route, error == null ? addresses : List.of()));
+        lookup.whenComplete(
+                (addresses, error) -> completeRoute(rules, route, previous, error == null ? addresses : List.of()));
+        return route;
     }
 
-    private void completeRoute(OriginRules rules, HostRoute route, List<InetAddress> addresses) {
+    private void completeRoute(
+            OriginRules rules, HostRoute route, @Nullable HostRoute previous, List<InetAddress> addresses) {
         boolean direct = client.resources.isDirectOrigin(rules.origin());
         for (SharedServer server : listServers(rules)) {
             if (server.isSharing() && servesHost(server, rules, direct, addresses)) {
                 route.server = server;
-                server.recordHost(client.clock.getNanos());
+                route.trustedUntilNanos =
+                        previous != null && server.equals(previous.server) ? previous.trustedUntilNanos : 0;
+                server.recordHost();
                 break;
             }
         }
@@ -204,7 +255,10 @@ final class ConnectionSharing {
     private void submitExchange(Exchange exchange, HostRoute route) {
         SharedServer server = route.server;
         client.submitToServer(
-                exchange, server != null && server.isSharing() && route.unverifiedError == null ? server : null);
+                exchange,
+                server != null && server.isSharing() && !route.repeatedUrls.contains(exchange.getUrl())
+                        ? server
+                        : null);
     }
 
     private List<SharedServer> listServers(OriginRules rules) {

@@ -50,6 +50,9 @@ public interface Exchange {
 
     OriginRules getRules();
 
+    /** Returns what the policy of {@link #getRules} says about another {@code origin}. */
+    OriginRules getOtherRules(String origin);
+
     /** Returns the user to whom the memory for the response is charged. */
     String getUser();
 

@@ -12,12 +12,6 @@ import java.util.UUID;
  * to it. Times are on the running clock. Confined to its event loop.
  */
 final class SharedServer {
-    /** Every 4xx response is verified until this many were right, and then one in {@link #VERIFICATION_INTERVAL}. */
-    private static final int MIN_CONFIRMED_COUNT = 8;
-
-    /** A verification costs a handshake, which is the CPU time of about 20 requests. */
-    private static final int VERIFICATION_INTERVAL = 32;
-
     /** Sharing ends if this many hosts, and one in this many, were misdirected: each costs a permit and a round trip. */
     private static final int MISDIRECTION_LIMIT = 8;
 
@@ -39,9 +33,7 @@ final class SharedServer {
     private long expiryNanos;
     private long hostCount;
     private long misdirectedCount;
-    private long errorCount;
-    private long confirmedCount;
-    private boolean hadWrongError;
+    private boolean hasServedDocument;
 
     SharedServer(OriginRules rules, InetAddress address, boolean direct, long nowNanos) {
         this.rules = rules;
@@ -57,7 +49,11 @@ final class SharedServer {
     }
 
     /** Returns whether this is to be forgotten, after which the next connection to the address is tested again. */
-    boolean isExpired(long nowNanos) {
+    boolean reviewExpiry(long nowNanos) {
+        if (nowNanos >= expiryNanos && sharing) {
+            // The default backend of a proxy may hang or reset every stream.
+            stopSharing(hasServedDocument || hostCount < MISDIRECTION_LIMIT ? nowNanos : nowNanos + UNSHARED_NANOS);
+        }
         return nowNanos >= expiryNanos;
     }
 
@@ -70,23 +66,13 @@ final class SharedServer {
         expiryNanos = retryNanos;
     }
 
-    void recordHost(long nowNanos) {
+    void recordHost() {
         hostCount++;
-        expiryNanos = nowNanos + UNSHARED_NANOS;
     }
 
-    /** Counts a 4xx response on a shared connection, and returns whether to repeat its request on a connection to its own host. */
-    boolean shouldVerifyError() {
-        return hadWrongError || confirmedCount < MIN_CONFIRMED_COUNT || ++errorCount % VERIFICATION_INTERVAL == 0;
-    }
-
-    void recordVerification(boolean confirmed, long nowNanos) {
-        if (confirmed) {
-            confirmedCount++;
-        } else {
-            hadWrongError = true;
-            recordMisdirection(nowNanos);
-        }
+    void recordDocument(long nowNanos) {
+        hasServedDocument = true;
+        expiryNanos = sharing ? nowNanos + UNSHARED_NANOS : expiryNanos;
     }
 
     void recordMisdirection(long nowNanos) {

@@ -45,7 +45,7 @@ final class Transfer extends SentRequest {
         int status = responseHead.getStatus();
         if (!ended
                 && connection.pool.rules.provider() != null
-                && connection.client.sharing.isMisdirected(exchange, connection.pool, status)) {
+                && connection.client.sharing.isMisdirected(exchange, connection.pool, responseHead)) {
             boundArrival(0);
             abortTransfer(new Failure(
                     Failure.Kind.REFUSED,

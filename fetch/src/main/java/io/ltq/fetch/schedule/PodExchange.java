@@ -74,6 +74,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public OriginRules getOtherRules(String origin) {
+        return request.locator.getRules(origin);
+    }
+
+    @Override
     public List<HeaderField> getHeaderFields() {
         return headerFields;
     }
