@@ -44,6 +44,16 @@ public final class EventCursor {
         return exhausted;
     }
 
+    /** Returns the offset of the next event if that is known to be a row, and -1 otherwise. */
+    public int peekRowOffset() {
+        return acceptedRead && !exhausted && !progressRequested && nextOffset < query.getRowCount() ? nextOffset : -1;
+    }
+
+    /** Moves past the row of {@link #peekRowOffset}, which the caller has read from the query. */
+    public void skipRow() {
+        nextOffset++;
+    }
+
     /** Returns the next event, or null if none is available now. */
     public @Nullable QueryEvent pollEvent() {
         if (exhausted) {

@@ -19,6 +19,14 @@ public interface QueryHandle {
     /** The {@code settled} event, which follows the first {@code rowCount} rows. Those need not be durable yet. */
     record Settlement(QueryEvent.Settled event, int rowCount) {}
 
+    /** Receives a row as it is stored. It runs under a lock that the query needs, so it must not block. */
+    interface RowVisitor {
+        void startRow(int offset, int rank);
+
+        /** Receives a bound variable's index and its term in {@link io.ltq.engine.rdf.TermEncoding}, which must not be modified. */
+        void visitCell(int column, byte[] bytes, int offset, int length);
+    }
+
     /** Returns whether the query belongs to the {@link Caller#user} {@code owner}, which is null for an anonymous call. */
     boolean isOwnedBy(@Nullable String owner);
 
@@ -40,6 +48,9 @@ public interface QueryHandle {
     int getRowCount();
 
     QueryEvent.Row getRow(int offset);
+
+    /** Passes the row at {@code offset} to {@code visitor}, or returns false if its terms have more than {@code maxBytes}. */
+    boolean visitRow(int offset, int maxBytes, RowVisitor visitor);
 
     /** Returns the newest preview: the same instance until another replaces it, and null once the query has stopped. */
     QueryEvent.@Nullable Preview getPreview();

@@ -199,6 +199,11 @@ final class QueryState implements QueryHandle {
     }
 
     @Override
+    public boolean visitRow(int offset, int maxBytes, RowVisitor visitor) {
+        return rows.visitRow(Objects.checkIndex(offset, durableRowCount), maxBytes, visitor);
+    }
+
+    @Override
     public QueryEvent.@Nullable Preview getPreview() {
         return preview;
     }

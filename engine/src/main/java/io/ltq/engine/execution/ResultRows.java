@@ -81,6 +81,29 @@ final class ResultRows {
         return new QueryEvent.Row(offset, ranks.getInt(offset), bindings);
     }
 
+    /** See {@link QueryHandle#visitRow}. */
+    synchronized boolean visitRow(int offset, int maxBytes, QueryHandle.RowVisitor visitor) {
+        int columnCount = variables.size();
+        int start = offset * columnCount;
+        long byteCount = 0;
+        for (int column = 0; column < columnCount; column++) {
+            int term = terms.getInt(start + column);
+            byteCount += term == NONE ? 0 : CELL_BYTES + dictionary.getLength(term);
+        }
+        if (byteCount > maxBytes) {
+            return false;
+        }
+        visitor.startRow(offset, ranks.getInt(offset));
+        for (int column = 0; column < columnCount; column++) {
+            int term = terms.getInt(start + column);
+            if (term != NONE) {
+                visitor.visitCell(
+                        column, dictionary.getArray(term), dictionary.getOffset(term), dictionary.getLength(term));
+            }
+        }
+        return true;
+    }
+
     /** All cells and readers share one copy of a long term, for as long as any of them holds it. */
     private RdfTerm decodeTerm(int term) {
         if (dictionary.getLength(term) < MIN_LONG_TERM_BYTES) {

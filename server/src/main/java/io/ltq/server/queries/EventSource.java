@@ -23,16 +23,18 @@ final class EventSource implements ResponsePump.Source {
     private final JsonAppender json;
     private final ApiCall call;
     private final EventCursor cursor;
+    private final RowEncoder rows;
     private final boolean serverSentEvents;
 
     private final HeartbeatSchedule heartbeats = new HeartbeatSchedule(System.nanoTime());
     private @Nullable Runnable previewRelease;
     private long heartbeatTimerId;
 
-    private EventSource(ApiCall call, EventCursor cursor, boolean serverSentEvents) {
+    private EventSource(ApiCall call, QueryHandle query, int offset, boolean serverSentEvents) {
         json = call.createJsonAppender();
         this.call = call;
-        this.cursor = cursor;
+        cursor = new EventCursor(query, offset);
+        rows = new RowEncoder(query);
         this.serverSentEvents = serverSentEvents;
     }
 
@@ -59,8 +61,7 @@ final class EventSource implements ResponsePump.Source {
     private static Future<Void> pumpEvents(ApiCall call, QueryHandle query, int offset) {
         boolean serverSentEvents = SERVER_SENT_EVENTS.equals(
                 ContentNegotiation.selectMediaType(call.getRequest(), List.of(JSON_LINES, SERVER_SENT_EVENTS)));
-        EventCursor cursor = new EventCursor(query, offset);
-        EventSource source = new EventSource(call, cursor, serverSentEvents);
+        EventSource source = new EventSource(call, query, offset, serverSentEvents);
         ResponsePump pump = new ResponsePump(call, source);
         Runnable listener = pump::requestWrite;
         query.addListener(listener);
@@ -92,6 +93,14 @@ final class EventSource implements ResponsePump.Source {
             return ResponsePump.Availability.MORE_AVAILABLE;
         }
         releasePreview();
+        int rowOffset = cursor.peekRowOffset();
+        if (rowOffset >= 0 && rows.tryEncodeRow(rowOffset)) {
+            cursor.skipRow();
+            appendPrefix(chunk, rowOffset);
+            rows.appendRow(chunk);
+            chunk.appendString(getSuffix());
+            return ResponsePump.Availability.MORE_AVAILABLE;
+        }
         QueryEvent event = cursor.pollEvent();
         if (event == null && chunk.length() > 0 && heartbeats.tryStartHeartbeat(System.nanoTime(), true)) {
             cursor.requestProgress();
@@ -126,9 +135,18 @@ final class EventSource implements ResponsePump.Source {
     }
 
     private void appendEvent(Buffer chunk, QueryEvent event) {
+        appendPrefix(chunk, event instanceof QueryEvent.Row row ? row.offset() : -1);
+        json.appendValue(chunk, event, getSuffix());
+    }
+
+    /** {@code rowOffset} is -1 for an event that is no row. */
+    private void appendPrefix(Buffer chunk, int rowOffset) {
         if (serverSentEvents) {
-            chunk.appendString(event instanceof QueryEvent.Row row ? "id: " + row.offset() + "\ndata: " : "data: ");
+            chunk.appendString(rowOffset >= 0 ? "id: " + rowOffset + "\ndata: " : "data: ");
         }
-        json.appendValue(chunk, event, serverSentEvents ? "\n\n" : "\n");
+    }
+
+    private String getSuffix() {
+        return serverSentEvents ? "\n\n" : "\n";
     }
 }
