@@ -37,7 +37,7 @@ public final class Authenticator {
     private volatile TrustedIssuers trustedIssuers;
     private volatile boolean hasHadIssuer;
 
-    /** Signatures are verified on {@code workers}. */
+    /** Signatures are verified on {@code workers}, except those of short tokens from a listed issuer. */
     public Authenticator(AuthConfig config, ClusterServices cluster, Executor workers, TimeSource time) {
         this.config = config;
         this.cluster = cluster;

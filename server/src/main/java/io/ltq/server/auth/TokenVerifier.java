@@ -34,6 +34,9 @@ final class TokenVerifier {
     private static final int CONSENT_OVERHEAD_BYTES = 400;
     private static final int MAX_CLAIM_LENGTH = 2048;
 
+    /** Such a token of a listed issuer is verified in less time than two changes of thread take on a busy machine. */
+    private static final int MAX_SHORT_TOKEN_LENGTH = 2048;
+
     /**
      * The claims of a token.
      *
@@ -72,7 +75,7 @@ final class TokenVerifier {
         issuerKeys = new IssuerKeys(lookups, time);
         signedTokens = Caffeine.newBuilder()
                 .ticker(time::getNanos)
-                .executor(workers)
+                .executor(Runnable::run)
                 .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .maximumWeight(MAX_CACHED_CHARACTERS)
                 .<String, SignedClaims>weigher((token, signed) -> token.length())
@@ -112,7 +115,8 @@ final class TokenVerifier {
 
     private CompletableFuture<Claims> verifyToken(String token, TrustedIssuers issuers, Consumer<Claims> claimCheck) {
         SignedClaims cached = signedTokens.getIfPresent(token);
-        Executor executor = cached != null ? Runnable::run : workers;
+        boolean isShort = token.length() <= MAX_SHORT_TOKEN_LENGTH;
+        Executor executor = cached != null || isShort ? Runnable::run : workers;
         return CompletableFuture.completedFuture(token)
                 .thenComposeAsync(
                         unused -> {
@@ -120,13 +124,17 @@ final class TokenVerifier {
                                     ? cached.claims()
                                     : Jwts.parseJwt(token, "the token", this::readClaims);
                             claimCheck.accept(claims);
-                            RefreshingValue<SigningKeys> keys = issuers.isListed(claims.issuer())
+                            boolean isListed = issuers.isListed(claims.issuer());
+                            RefreshingValue<SigningKeys> keys = isListed
                                     ? issuerKeys.getListedKeys(claims.issuer())
                                     : issuerKeys.getUnlistedKeys(claims.issuer());
                             CompletableFuture<SigningKeys> currentKeys = keys.getValue();
-                            // The worker that has parsed the token also checks its signature, unless it would have to
-                            // wait for the keys.
-                            Executor verifier = cached == null && currentKeys.isDone() ? Runnable::run : workers;
+                            // The thread that has parsed the token also checks its signature, unless it would have to
+                            // wait for the keys,
+                            // or is an event loop and the sender could have chosen expensive ones.
+                            Executor verifier = cached == null && currentKeys.isDone() && (isListed || !isShort)
+                                    ? Runnable::run
+                                    : workers;
                             return currentKeys.thenCompose(
                                     known -> cached != null && cached.keys().refersTo(known)
                                             ? CompletableFuture.completedFuture(claims)
