@@ -25,6 +25,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +43,19 @@ public final class ForwardConnections {
     /** A window is renewed when half of it is consumed, so this many stalled streams cannot stall another. */
     private static final int MAX_STREAM_COUNT = CONNECTION_WINDOW_BYTES / 2 / STREAM_WINDOW_BYTES;
 
+    /** An idle connection has nothing to retransmit. Its pings only find a peer that is gone, and keep it open in firewalls. */
+    private static final int MAX_CHECKS_WITHOUT_PING = 15;
+
+    /** A connection, and the evidence that it may have failed. */
+    private static final class Peer {
+        final CompletableFuture<HttpClientConnection> connection = new CompletableFuture<>();
+        final AtomicInteger openCallCount = new AtomicInteger();
+        final AtomicBoolean hasFailedCall = new AtomicBoolean();
+    }
+
     private final Vertx vertx;
     private final HttpClientAgent client;
-    private final Map<Member, CompletableFuture<HttpClientConnection>> connections = new ConcurrentHashMap<>();
+    private final Map<Member, Peer> peers = new ConcurrentHashMap<>();
 
     ForwardConnections(Vertx vertx, @Nullable ClusterCertificates certificates) {
         this.vertx = vertx;
@@ -75,29 +88,41 @@ public final class ForwardConnections {
         return options;
     }
 
-    /** Returns a request to {@code member} whose handlers run on the caller's event loop. */
-    Future<HttpClientRequest> createRequest(Member member, RequestOptions options) {
-        CompletableFuture<HttpClientConnection> created = new CompletableFuture<>();
-        CompletableFuture<HttpClientConnection> existing = connections.putIfAbsent(member, created);
+    /**
+     * Passes {@code call} a request to {@code member}, whose handlers run on the caller's event loop, and returns its result.
+     * That must fail if the member stops responding.
+     */
+    <T> Future<T> runCall(Member member, RequestOptions options, Function<Future<HttpClientRequest>, Future<T>> call) {
+        Peer created = new Peer();
+        Peer existing = peers.putIfAbsent(member, created);
         if (existing == null) {
             openConnection(member, created);
         }
-        ContextInternal context = (ContextInternal) vertx.getOrCreateContext();
-        return Future.fromCompletionStage(existing == null ? created : existing, context)
-                .compose(connection -> {
-                    // On another thread, the call can deadlock with the end of a stream; see journal/cold-start.md.
-                    Promise<HttpClientRequest> request = context.promise();
-                    UnpooledHttpClientConnection unpooled = (UnpooledHttpClientConnection) connection;
-                    unpooled.unwrap()
-                            .context()
-                            .runOnContext(
-                                    unused -> unpooled.request(context, options).onComplete(request));
-                    return request.future();
-                });
+        Peer peer = existing == null ? created : existing;
+        peer.openCallCount.incrementAndGet();
+        return call.apply(createRequest(peer, options)).andThen(result -> {
+            if (result.failed()) {
+                peer.hasFailedCall.set(true);
+            }
+            peer.openCallCount.decrementAndGet();
+        });
     }
 
-    private void openConnection(Member member, CompletableFuture<HttpClientConnection> result) {
-        Runnable removal = () -> connections.remove(member, result);
+    private Future<HttpClientRequest> createRequest(Peer peer, RequestOptions options) {
+        ContextInternal context = (ContextInternal) vertx.getOrCreateContext();
+        return Future.fromCompletionStage(peer.connection, context).compose(connection -> {
+            // On another thread, the call can deadlock with the end of a stream; see journal/cold-start.md.
+            Promise<HttpClientRequest> request = context.promise();
+            UnpooledHttpClientConnection unpooled = (UnpooledHttpClientConnection) connection;
+            unpooled.unwrap()
+                    .context()
+                    .runOnContext(unused -> unpooled.request(context, options).onComplete(request));
+            return request.future();
+        });
+    }
+
+    private void openConnection(Member member, Peer peer) {
+        Runnable removal = () -> peers.remove(member, peer);
         // The JDK resolves the host, as it does for every other port. The certificate, not the authority, names a node.
         Future<HttpClientConnection> connecting = vertx.executeBlocking(
                         () -> InetAddress.getByName(member.host()), false)
@@ -110,21 +135,39 @@ public final class ForwardConnections {
                 .onSuccess(connection -> {
                     // Vert.x applies the option for this window only to pooled connections.
                     connection.setWindowSize(CONNECTION_WINDOW_BYTES).closeHandler(unused -> removal.run());
-                    result.complete(connection);
-                    schedulePing(connection, removal);
+                    peer.connection.complete(connection);
+                    scheduleCheck(peer, removal, 0);
                 })
                 .onFailure(failure -> {
                     removal.run();
-                    result.completeExceptionally(failure);
+                    peer.connection.completeExceptionally(failure);
                     connecting.onSuccess(HttpClientConnection::close);
                 });
     }
 
-    /** A partition or a power loss closes no connection, and TCP would retransmit only long after its end. */
-    private void schedulePing(HttpClientConnection connection, Runnable removal) {
-        vertx.timer(ClusterTimes.SILENCE_TIMEOUT.toMillis())
+    /**
+     * A partition or a power loss closes no connection, and TCP would retransmit only long after its end. A connection with an
+     * open or a failed call is therefore pinged. The checks of all connections coincide, so that they cost one wake-up.
+     */
+    private void scheduleCheck(Peer peer, Runnable removal, int skippedPingCount) {
+        long intervalNanos = ClusterTimes.SILENCE_TIMEOUT.toNanos();
+        vertx.timer(intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos), TimeUnit.NANOSECONDS)
+                .onSuccess(unused -> {
+                    if (peer.hasFailedCall.getAndSet(false)
+                            || peer.openCallCount.get() > 0
+                            || skippedPingCount >= MAX_CHECKS_WITHOUT_PING) {
+                        sendPing(peer, removal);
+                    } else {
+                        scheduleCheck(peer, removal, skippedPingCount + 1);
+                    }
+                });
+    }
+
+    private void sendPing(Peer peer, Runnable removal) {
+        HttpClientConnection connection = peer.connection.join();
+        Future.succeededFuture()
                 .compose(unused -> limitWait(connection.ping(Buffer.buffer(new byte[Long.BYTES]))))
-                .onSuccess(unused -> schedulePing(connection, removal))
+                .onSuccess(unused -> scheduleCheck(peer, removal, 0))
                 .onFailure(failure -> {
                     removal.run();
                     connection.close();

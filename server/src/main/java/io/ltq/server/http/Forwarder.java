@@ -25,6 +25,7 @@ public final class Forwarder {
             "Content-Type",
             "Last-Event-ID",
             "Idempotency-Key",
+            "Ltq-First-Attempt",
             TraceParent.HEADER,
             PodCredential.HEADER_NAME);
 
@@ -44,8 +45,8 @@ public final class Forwarder {
         RequestOptions options = createRequestOptions(call)
                 .setMethod(call.getRequest().method())
                 .setURI(call.getRequest().uri());
-        return new ForwardedCall(call, member, membership, headerTimeout)
-                .relayResponse(connections.createRequest(member, options));
+        ForwardedCall forwarded = new ForwardedCall(call, member, membership, headerTimeout);
+        return connections.runCall(member, options, forwarded::relayResponse);
     }
 
     /** Returns the body of a GET of {@code path} from {@code member}, which this node sends on its own behalf. */
@@ -61,15 +62,17 @@ public final class Forwarder {
 
     private Future<Buffer> exchangeBodies(Member member, RequestOptions options, Buffer body) {
         long timeoutMillis = ClusterTimes.SILENCE_TIMEOUT.toMillis();
-        return connections
-                .createRequest(member, options.setIdleTimeout(timeoutMillis))
-                // The future reports a failure, which Vert.x would also log without these handlers.
-                .compose(request -> request.exceptionHandler(failure -> {})
-                        .send(body)
-                        .map(response -> response.exceptionHandler(failure -> {}))
-                        .expecting(HttpResponseExpectation.SC_OK)
-                        .compose(HttpClientResponse::body))
-                .timeout(timeoutMillis, TimeUnit.MILLISECONDS);
+        return connections.runCall(
+                member,
+                options.setIdleTimeout(timeoutMillis),
+                connecting -> connecting
+                        // The future reports a failure, which Vert.x would also log without these handlers.
+                        .compose(request -> request.exceptionHandler(failure -> {})
+                                .send(body)
+                                .map(response -> response.exceptionHandler(failure -> {}))
+                                .expecting(HttpResponseExpectation.SC_OK)
+                                .compose(HttpClientResponse::body))
+                        .timeout(timeoutMillis, TimeUnit.MILLISECONDS));
     }
 
     private static RequestOptions createRequestOptions(ApiCall call) {

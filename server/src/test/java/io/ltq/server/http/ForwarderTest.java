@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.InetAddresses;
 import io.ltq.cluster.ClusterCertificates;
+import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.server.FakeMembership;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -91,16 +93,20 @@ class ForwarderTest {
         RequestOptions options = new RequestOptions().setURI("/large");
         for (int index = 0; index < 200; index++) {
             connections
-                    .createRequest(peer, options)
-                    .compose(request -> request.send()
-                            .map(response ->
-                                    response.exceptionHandler(failure -> {}).pause()))
+                    .runCall(
+                            peer,
+                            options,
+                            created -> created.compose(request -> request.send()
+                                    .map(response -> response.exceptionHandler(failure -> {})
+                                            .pause())))
                     .await();
         }
 
         Buffer body = connections
-                .createRequest(peer, options)
-                .compose(request -> request.send().compose(HttpClientResponse::body))
+                .runCall(
+                        peer,
+                        options,
+                        created -> created.compose(request -> request.send().compose(HttpClientResponse::body)))
                 .await();
 
         assertThat(body.length()).isEqualTo(LARGE_BODY.length());
@@ -132,6 +138,19 @@ class ForwarderTest {
         awaitSuccessfulCall();
 
         assertThat(acceptedConnections).hasSize(3);
+    }
+
+    @Test
+    void pingsOnlyWhileACallIsOpen() throws InterruptedException {
+        postBody("/small").await();
+        AtomicInteger pingCount = new AtomicInteger();
+        acceptedConnections.get(0).pingHandler(data -> pingCount.incrementAndGet());
+        Thread.sleep(ClusterTimes.SILENCE_TIMEOUT.toMillis() * 5 / 4);
+        assertThat(pingCount).hasValue(0);
+
+        postBody("/unanswered");
+
+        await().until(() -> pingCount.get() > 0);
     }
 
     private static final class DiscardingHandler extends SimpleChannelInboundHandler<Object> {
