@@ -29,7 +29,8 @@ export class LtqClient {
   streamQuery(request: QueryRequest, options: SubmitOptions = {}): QueryStream {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
     const credential = new StreamCredential(request.podCredential, this.#owners);
-    return new QueryStream(this, this.#createCall(options), { request, idempotencyKey }, credential);
+    const source = { request, idempotencyKey, isKeyNew: idempotencyKey !== options.idempotencyKey };
+    return new QueryStream(this, this.#createCall(options), source, credential);
   }
 
   /** Returns the events of an existing query from its first row on, for example after a page reload. */

@@ -31,7 +31,7 @@ export interface QueryResult
 }
 
 /** A query to submit, or an existing one. */
-type StreamSource = { request: QueryRequest; idempotencyKey: string } | { id: string };
+type StreamSource = { request: QueryRequest; idempotencyKey: string; isKeyNew: boolean } | { id: string };
 
 type WireEvent = QueryEvent | ({ type: "error" } & Problem);
 
@@ -177,9 +177,10 @@ export class QueryStream implements AsyncIterable<QueryEvent> {
       const { id } = this.#source;
       return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
-    const { request, idempotencyKey } = this.#source;
+    const { request, idempotencyKey, isKeyNew } = this.#source;
+    this.#source.isKeyNew = false;
     const { podCredential, owner } = await this.#credential.selectForSubmission(this.#call);
-    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, owner };
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, isKeyNew, owner };
   }
 
   #createResume(queryId: string, podCredential: PodCredential | undefined): ApiRequest {

@@ -20,6 +20,8 @@ export interface ApiRequest {
   path: string;
   body?: object;
   idempotencyKey?: string;
+  /** Whether no request can have had `idempotencyKey` before. */
+  isKeyNew?: boolean;
   /** The value of Ltq-Pod-Credential for a repeated submission. */
   owner?: PodCredential;
   /** The query that the call concerns. */
@@ -165,6 +167,7 @@ export class RetryingCall {
     const headers = new Headers({ Accept: request.isEventStream ? "application/x-ndjson" : "application/json" });
     if (request.body) headers.set("Content-Type", "application/json");
     if (request.idempotencyKey !== undefined) headers.set("Idempotency-Key", request.idempotencyKey);
+    if (request.isKeyNew) headers.set("Ltq-First-Attempt", "true");
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();

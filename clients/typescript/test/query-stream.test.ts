@@ -183,8 +183,10 @@ test("releases the connection and the signal when the loop exits early", { timeo
 
 test("repeats a submission with its idempotency key", async (context) => {
   const keys: unknown[] = [];
+  const firstAttemptHeaders: unknown[] = [];
   const node = await startMockNode(context, (response) => {
     keys.push(response.req.headers["idempotency-key"]);
+    firstAttemptHeaders.push(response.req.headers["ltq-first-attempt"]);
     if (keys.length === 1) response.destroy();
     else respondWith({ type: "accepted", id: "q1" }, { type: "end", rowCount: 0 })(response);
   });
@@ -196,4 +198,5 @@ test("repeats a submission with its idempotency key", async (context) => {
   assert.equal(keys[1], keys[0]);
   assert.notEqual(keys[2], keys[0]);
   assert.equal(keys[3], "feed-1");
+  assert.deepEqual(firstAttemptHeaders, ["true", undefined, "true", undefined]);
 });

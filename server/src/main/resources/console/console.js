@@ -517,9 +517,10 @@ var QueryStream = class {
       const { id } = this.#source;
       return this.#createResume(id, await this.#credential.selectForResume(this.#call, id));
     }
-    const { request, idempotencyKey } = this.#source;
+    const { request, idempotencyKey, isKeyNew } = this.#source;
+    this.#source.isKeyNew = false;
     const { podCredential, owner } = await this.#credential.selectForSubmission(this.#call);
-    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, owner };
+    return { method: "POST", path: QUERIES_PATH, body: { ...request, podCredential }, idempotencyKey, isKeyNew, owner };
   }
   #createResume(queryId, podCredential) {
     const path = formatQueryPath(queryId, "/results", { offset: this.#rows.length });
@@ -753,6 +754,7 @@ var RetryingCall = class _RetryingCall {
     const headers = new Headers({ Accept: request.isEventStream ? "application/x-ndjson" : "application/json" });
     if (request.body) headers.set("Content-Type", "application/json");
     if (request.idempotencyKey !== void 0) headers.set("Idempotency-Key", request.idempotencyKey);
+    if (request.isKeyNew) headers.set("Ltq-First-Attempt", "true");
     const refresh = this.#tokenState === "rejected";
     if (refresh) this.#tokenState = "refreshed";
     const token = (await this.#awaitCallback("getToken", this.#config.getToken({ refresh })))?.trim();
@@ -812,7 +814,8 @@ var LtqClient = class {
   streamQuery(request, options = {}) {
     const idempotencyKey = options.idempotencyKey ?? createRandomKey();
     const credential = new StreamCredential(request.podCredential, this.#owners);
-    return new QueryStream(this, this.#createCall(options), { request, idempotencyKey }, credential);
+    const source = { request, idempotencyKey, isKeyNew: idempotencyKey !== options.idempotencyKey };
+    return new QueryStream(this, this.#createCall(options), source, credential);
   }
   /** Returns the events of an existing query from its first row on, for example after a page reload. */
   resumeQuery(id, options = {}) {

@@ -1,6 +1,7 @@
 package io.ltq.server;
 
 import static io.ltq.server.ApiClient.selectValues;
+import static io.ltq.server.idempotency.IdempotencyKey.FIRST_ATTEMPT_HEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -54,18 +55,57 @@ class IdempotencyTest {
 
     @Test
     void startsOneQueryForSimultaneousRequests() {
+        sendSimultaneousRequests(false);
+
+        assertThat(cluster.pods.contexts).hasSize(20);
+    }
+
+    @Test
+    void acceptsOneQueryAlthoughEveryRequestClaimsToBeFirst() {
+        sendSimultaneousRequests(true);
+
+        await().until(() -> nodes.stream()
+                .allMatch(node -> node.localQueries().listRunningQueries().isEmpty()));
+        assertThat(cluster.logs.values())
+                .filteredOn(log -> log.testBoundaryRecords((first, last) -> true))
+                .hasSize(20);
+    }
+
+    @Test
+    void fetchesButAcceptsNoFirstAttemptWithoutMajorityOfRegistrars() {
+        List<Member> members = List.copyOf(cluster.members);
+        await().until(() -> nodes.stream().allMatch(cluster::hasCaughtUp));
+        IntStream.of(1, 2).forEach(index -> cluster.members.set(index, createUnreachableMember(members.get(index))));
+
+        client.runQuery(selectValues("3"), HEADER, key, FIRST_ATTEMPT_HEADER, "true")
+                .assertProblem(ErrorCode.UNAVAILABLE, "too few of the nodes");
+
+        assertThat(cluster.pods.contexts).hasSize(1);
+        assertThat(cluster.logs.values()).noneMatch(log -> log.testBoundaryRecords((first, last) -> true));
+    }
+
+    private void sendSimultaneousRequests(boolean isFirstAttempt) {
         for (int round = 0; round < 20; round++) {
             String sharedKey = key + round;
             List<CompletableFuture<Reply>> replies = IntStream.range(0, 6)
                     .mapToObj(index -> CompletableFuture.supplyAsync(
-                            () -> nodes.get(index % 3).client().runQuery(selectValues("3"), HEADER, sharedKey),
+                            () -> nodes.get(index % 3)
+                                    .client()
+                                    .runQuery(
+                                            selectValues("3"),
+                                            HEADER,
+                                            sharedKey,
+                                            FIRST_ATTEMPT_HEADER,
+                                            String.valueOf(isFirstAttempt)),
                             task -> new Thread(task).start()))
                     .toList();
 
             assertThat(replies.stream().map(reply -> getLocation(reply.join())).distinct())
                     .hasSize(1);
+            assertThat(replies)
+                    .allSatisfy(
+                            reply -> assertThat(reply.join().getEvents("row")).hasSize(3));
         }
-        assertThat(cluster.pods.contexts).hasSize(20);
     }
 
     @Test

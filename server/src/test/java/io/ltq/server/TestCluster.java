@@ -77,7 +77,7 @@ final class TestCluster implements AutoCloseable {
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
     volatile Executor authWorkers = Runnable::run;
     volatile List<String> trustedIssuers = List.of(issuer.getUrl());
-    private final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
+    final Map<String, InMemoryLogStore.StoredLog> logs = new ConcurrentHashMap<>();
 
     TestNode startNode() {
         return startNode(null);

@@ -13,6 +13,7 @@ import io.ltq.api.RowPage;
 import io.ltq.api.TokenClaims;
 import io.ltq.api.client.RetryingTransport.Call;
 import io.ltq.api.client.RetryingTransport.CallKind;
+import io.ltq.api.client.RetryingTransport.IdempotencyKey;
 import io.ltq.api.client.RetryingTransport.OwnerHeader;
 import java.io.OutputStream;
 import java.net.URI;
@@ -106,11 +107,15 @@ public final class LtqClient {
     public SubmittedQuery submitQuery(QueryRequest request) {
         byte[] key = new byte[KEY_BYTES];
         RANDOM.nextBytes(key);
-        return submitQuery(request, HexFormat.of().formatHex(key));
+        return sendSubmission(request, new IdempotencyKey(HexFormat.of().formatHex(key), true));
     }
 
     /** Starts a query, or returns from offset 0 the one that this user has submitted with {@code idempotencyKey}. */
     public SubmittedQuery submitQuery(QueryRequest request, String idempotencyKey) {
+        return sendSubmission(request, new IdempotencyKey(idempotencyKey, false));
+    }
+
+    private SubmittedQuery sendSubmission(QueryRequest request, IdempotencyKey idempotencyKey) {
         QueryCalls calls = new QueryCalls(request.podCredential());
         EventConnection connection = calls.submitQuery(request, idempotencyKey);
         return new SubmittedQuery(
@@ -225,11 +230,13 @@ public final class LtqClient {
         /** A query that anyone with its id can read takes no credential later. */
         private boolean isSubmittedWithoutCredential;
 
+        private int submissionCount;
+
         QueryCalls(@Nullable PodCredential fixedCredential) {
             this.fixedCredential = fixedCredential;
         }
 
-        EventConnection submitQuery(QueryRequest request, String idempotencyKey) {
+        EventConnection submitQuery(QueryRequest request, IdempotencyKey idempotencyKey) {
             EventConnection connection =
                     transport.sendCall(() -> createSubmission(request, idempotencyKey), observer, EventConnection::new);
             isSubmittedWithoutCredential = sentCredential == null;
@@ -279,7 +286,7 @@ public final class LtqClient {
                     kind);
         }
 
-        private Call createSubmission(QueryRequest request, String idempotencyKey) {
+        private Call createSubmission(QueryRequest request, IdempotencyKey key) {
             sentCredential = findCredential();
             if (firstCredential == null
                     || sentCredential == null
@@ -294,7 +301,7 @@ public final class LtqClient {
                     body,
                     signIn,
                     new OwnerHeader(owner, true),
-                    idempotencyKey,
+                    new IdempotencyKey(key.value(), key.isNew() && submissionCount++ == 0),
                     CallKind.SUBMISSION);
         }
 

@@ -33,8 +33,11 @@ final class RetryingTransport {
             @Nullable Object body,
             SignIn signIn,
             OwnerHeader ownerHeader,
-            @Nullable String idempotencyKey,
+            @Nullable IdempotencyKey idempotencyKey,
             CallKind kind) {}
+
+    /** {@code isNew} if no request can have had {@code value} before. */
+    record IdempotencyKey(String value, boolean isNew) {}
 
     /** The value of {@link PodCredential#HEADER_NAME}. Unless it is required, a request that signs in omits it. */
     record OwnerHeader(@Nullable PodCredential credential, boolean isRequired) {}
@@ -194,7 +197,10 @@ final class RetryingTransport {
             }
         }
         if (call.idempotencyKey() != null) {
-            builder.header("Idempotency-Key", call.idempotencyKey());
+            builder.header("Idempotency-Key", call.idempotencyKey().value());
+            if (call.idempotencyKey().isNew()) {
+                builder.header("Ltq-First-Attempt", "true");
+            }
         }
         OwnerHeader owner = call.ownerHeader();
         if (owner.credential() != null && (owner.isRequired() || signInHeaders.isEmpty())) {

@@ -54,6 +54,7 @@ class LtqClientTest {
     private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     private final List<Request> requests = new CopyOnWriteArrayList<>();
     private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
+    private final List<String> firstAttemptHeaders = new CopyOnWriteArrayList<>();
     private final List<String> ownerHeaders = new CopyOnWriteArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
     private LtqClient.Builder builder;
@@ -201,6 +202,7 @@ class LtqClientTest {
                 .matches("[0-9a-f]{32}")
                 .isEqualTo(idempotencyKeys.get(1))
                 .isNotEqualTo(idempotencyKeys.get(2));
+        assertThat(firstAttemptHeaders).containsExactly("true", null, "true", null);
         assertThat(idempotencyKeys.get(3)).isEqualTo("feed-1");
     }
 
@@ -481,6 +483,7 @@ class LtqClientTest {
         exchange.getResponseHeaders().add("Retry-After", "0");
         exchange.getResponseHeaders()
                 .add("WWW-Authenticate", reply.status() == 401 ? "DPoP error=\"invalid_dpop_proof\"" : "");
+        firstAttemptHeaders.add(exchange.getRequestHeaders().getFirst("Ltq-First-Attempt"));
         ownerHeaders.add(exchange.getRequestHeaders().getFirst(PodCredential.HEADER_NAME));
         exchange.sendResponseHeaders(reply.status(), 0);
         exchange.getResponseBody().write(reply.body().getBytes(UTF_8));

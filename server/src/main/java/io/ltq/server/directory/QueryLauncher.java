@@ -11,6 +11,7 @@ import io.ltq.engine.execution.LogReadBudget;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.spi.QueryLog;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.auth.Identity;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Makes new and interrupted queries run on this node. Thread-safe; no method blocks. */
@@ -82,23 +84,35 @@ public final class QueryLauncher {
         CredentialUpdater updater = new CredentialUpdater(caller.credential());
         CompletableFuture<Void> registration = new CompletableFuture<>();
         CompletableFuture<QueryHandle> start = prepareQuery(request, permit.getUser(), () -> true)
-                .thenCompose(prepared -> createReservedLog(reservation, registration)
-                        .thenCompose(log -> decorateEngine(permit, updater)
-                                .startQuery(prepared, log.queryId(), caller, log.log(), previous)));
+                .thenCompose(prepared -> cluster.logStore().createLog().thenCompose(log -> {
+                    localQueries.addStartingQuery(log.queryId(), registration);
+                    return startWithReservation(
+                            log,
+                            reservation,
+                            reservedLog -> decorateEngine(permit, updater)
+                                    .startQuery(prepared, log.queryId(), caller, reservedLog, previous));
+                }));
         return registerQuery(start, permit, updater, "submission")
                 .whenComplete((query, failure) -> registration.complete(null));
     }
 
-    private CompletableFuture<QueryLogStore.WritableLog> createReservedLog(
-            IdReservation reservation, CompletableFuture<Void> registration) {
-        return cluster.logStore().createLog().thenCompose(log -> {
-            localQueries.addStartingQuery(log.queryId(), registration);
-            return reservation.reserveId(log.queryId()).thenApply(unused -> log).whenComplete((unused, failure) -> {
-                if (failure != null) {
-                    log.log().close();
-                }
-            });
-        });
+    /** A failure of {@code reservation} is the result, also if the query has begun and its log has thereby failed. */
+    private static CompletableFuture<QueryHandle> startWithReservation(
+            QueryLogStore.WritableLog log,
+            IdReservation reservation,
+            Function<QueryLog, CompletableFuture<QueryHandle>> starter) {
+        CompletableFuture<Void> reserved = reservation.reserveId(log.queryId());
+        if (reservation.isExpectedToSucceed()) {
+            return starter.apply(new ReservedLog(log.log(), reserved))
+                    .exceptionallyCompose(
+                            failure -> reserved.thenCompose(unused -> CompletableFuture.failedFuture(failure)));
+        }
+        return reserved.whenComplete((unused, failure) -> {
+                    if (failure != null) {
+                        log.log().close();
+                    }
+                })
+                .thenCompose(unused -> starter.apply(log.log()));
     }
 
     LogReadBudget.Reservation openLogReservation() {

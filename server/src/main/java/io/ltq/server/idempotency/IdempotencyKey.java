@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record IdempotencyKey(UUID digest) {
     public static final String HEADER = "Idempotency-Key";
 
+    /** With {@code true}, the client has not sent the key before. A wrong value costs requests to pods, and nothing else. */
+    public static final String FIRST_ATTEMPT_HEADER = "Ltq-First-Attempt";
+
     /** The IETF draft makes the value a quoted string, and most clients send it bare. */
     private static final Pattern SYNTAX = Pattern.compile("(\"?)([ !#-~]{1,255})\\1");
 

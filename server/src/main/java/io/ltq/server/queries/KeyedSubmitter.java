@@ -7,6 +7,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.server.auth.Identity;
 import io.ltq.server.directory.Failures;
+import io.ltq.server.directory.IdReservation;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.http.ApiCall;
@@ -27,6 +28,7 @@ import java.util.function.Function;
  *
  * <p>Nearly every key is new, so a request is first treated as a new query. Its key is bound after admission and
  * compilation, so that a refusal binds none, and before the first fetch, so that a repetition costs the pods nothing.
+ * If the client declares the key new, the first fetches overlap with the binding, and only the log and the response wait for it.
  */
 final class KeyedSubmitter {
     private final QuerySubmitter submitter;
@@ -57,7 +59,7 @@ final class KeyedSubmitter {
         }
     }
 
-    private final class KeyedCall {
+    private final class KeyedCall implements IdReservation {
         private final ApiCall call;
         private final Identity owner;
         private final QueryRequest request;
@@ -67,6 +69,7 @@ final class KeyedSubmitter {
         private final List<IdempotencyKey> ownerKeys;
 
         private final String user;
+        private final boolean isFirstAttempt;
 
         /** The bound queries that have expired or never started, this call's own attempts included. */
         private final Set<String> staleIds = ConcurrentHashMap.newKeySet();
@@ -77,6 +80,7 @@ final class KeyedSubmitter {
             this.request = request;
             this.responder = responder;
             user = Objects.requireNonNullElseGet(owner.user(), call::getClientAddress);
+            isFirstAttempt = Boolean.parseBoolean(call.getRequest().getHeader(IdempotencyKey.FIRST_ATTEMPT_HEADER));
             List<String> values = call.getRequest().headers().getAll(IdempotencyKey.HEADER);
             ownerKeys = owner.keyOwners().isEmpty()
                     ? List.of(IdempotencyKey.parseKey(values, null))
@@ -88,12 +92,18 @@ final class KeyedSubmitter {
         Future<Void> submitQuery() {
             return Future.succeededFuture()
                     .compose(unused -> submitter
-                            .submitQuery(call, owner, request, this::reserveId, QueryRouter.TAKEOVER_TIMEOUT, responder)
+                            .submitQuery(call, owner, request, this, QueryRouter.TAKEOVER_TIMEOUT, responder)
                             .<Void>mapEmpty())
                     .recover(this::handleRefusal);
         }
 
-        private CompletableFuture<Void> reserveId(String queryId) {
+        @Override
+        public boolean isExpectedToSucceed() {
+            return isFirstAttempt && staleIds.isEmpty();
+        }
+
+        @Override
+        public CompletableFuture<Void> reserveId(String queryId) {
             // The registry allows for the delays of an interactive query.
             Duration timeout = (request.isBatch()
                             ? QueryDelay.MAX_BATCH_TOTAL.minus(QueryDelay.MAX_TOTAL)

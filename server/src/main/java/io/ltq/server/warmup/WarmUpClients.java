@@ -127,6 +127,7 @@ public final class WarmUpClients implements AutoCloseable {
         private final boolean usesDpop;
         private final Buffer queryBody;
         private final String idempotencyKey = UUID.randomUUID().toString();
+        private int submissionCount;
 
         Session(int index, boolean usesDpop, QueryRequest request) {
             user = "user-" + index;
@@ -140,7 +141,8 @@ public final class WarmUpClients implements AutoCloseable {
                     new RequestOptions()
                             .setMethod(HttpMethod.POST)
                             .setURI("/v1/queries")
-                            .putHeader(IdempotencyKey.HEADER, idempotencyKey),
+                            .putHeader(IdempotencyKey.HEADER, idempotencyKey)
+                            .putHeader(IdempotencyKey.FIRST_ATTEMPT_HEADER, String.valueOf(submissionCount++ == 0)),
                     queryBody);
         }
 
