@@ -25,6 +25,14 @@ abstract class ConnectionEvidence extends Evidence {
     /** Returns whether confirmations come from the server's process, rather than from its kernel. */
     abstract boolean isConfirmedByProcess();
 
+    /** Returns the number of requests up to which background requests may fill the next write. */
+    int getSendWindow() {
+        return 1;
+    }
+
+    /** Dispatches the connection's pool again once {@link #getSendWindow} is positive. */
+    void awaitSendWindow() {}
+
     /** Returns until when the current request may have waited for the server to accept this connection. */
     long getQueuedUntilNanos(long nowNanos) {
         return 0;

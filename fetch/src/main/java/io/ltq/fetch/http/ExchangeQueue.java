@@ -12,11 +12,11 @@ final class ExchangeQueue {
     private final ArrayDeque<Exchange> backgroundExchanges = new ArrayDeque<>(1);
     private final ArrayDeque<Exchange> newConnectionExchanges = new ArrayDeque<>(1);
 
-    /** Priorities do not apply if {@code multiplexed}, since one connection then takes all requests. */
+    /** An urgent exchange passes the other foreground ones unless {@code multiplexed}, in which case they share a write. */
     void addExchange(Exchange exchange, boolean multiplexed) {
         if (exchange.requiresNewConnection()) {
             newConnectionExchanges.addLast(exchange);
-        } else if (!multiplexed && exchange.getPriority().isBackground()) {
+        } else if (exchange.getPriority().isBackground()) {
             backgroundExchanges.addLast(exchange);
         } else if (!multiplexed && exchange.getPriority() == FetchPriority.URGENT) {
             exchanges.addFirst(exchange);
@@ -39,8 +39,17 @@ final class ExchangeQueue {
         return newConnectionExchanges.size();
     }
 
+    /** Offers the foreground exchanges to {@code connection}, followed by the background ones that fit its window. */
     void sendRequests(Connection connection) {
-        connection.sendRequests(exchanges.isEmpty() ? backgroundExchanges : exchanges);
+        int windowSize = connection.getEvidence().getSendWindow();
+        while (exchanges.size() < windowSize && !backgroundExchanges.isEmpty()) {
+            exchanges.addLast(backgroundExchanges.removeFirst());
+        }
+        if (exchanges.isEmpty()) {
+            connection.getEvidence().awaitSendWindow();
+        } else {
+            connection.sendRequests(exchanges);
+        }
     }
 
     void sendFirstRequests(Connection newConnection) {

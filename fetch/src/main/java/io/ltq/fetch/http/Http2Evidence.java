@@ -15,6 +15,15 @@ import java.util.List;
 final class Http2Evidence extends ConnectionEvidence {
     private static final long MAX_PROMPT_CONFIRMATION_NANOS = TRANSIT_NANOS / 2;
 
+    /**
+     * Unconfirmed requests are in the buffers of the path, where no later request can pass them. This many let a connection carry
+     * 40,000 requests a second if a confirmation takes 50 ms. See journal/first-result-tail.md.
+     */
+    private static final int MAX_UNCONFIRMED_BACKGROUND_COUNT = 2048;
+
+    /** Bounds the background requests that precede later foreground ones if a write is blocked. */
+    private static final int MAX_SEND_WINDOW = 512;
+
     private final boolean direct;
     private final Runnable pingWriter;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -30,6 +39,7 @@ final class Http2Evidence extends ConnectionEvidence {
     private int acknowledgedStreamId;
 
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
+    private boolean isSendWindowAwaited;
 
     Http2Evidence(Connection connection, boolean direct, Runnable pingWriter) {
         super(connection);
@@ -134,6 +144,17 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     @Override
+    int getSendWindow() {
+        return Math.min(MAX_SEND_WINDOW, MAX_UNCONFIRMED_BACKGROUND_COUNT - unconfirmed.size());
+    }
+
+    @Override
+    void awaitSendWindow() {
+        isSendWindowAwaited = true;
+        sendPing(connection.client.clock.getNanos());
+    }
+
+    @Override
     void seekConfirmation(SentRequest request, long nowNanos) {
         sendPing(nowNanos);
     }
@@ -198,6 +219,10 @@ final class Http2Evidence extends ConnectionEvidence {
                 transfer.boundArrival(0);
             }
             transfer.confirmArrival(nowNanos);
+        }
+        if (isSendWindowAwaited) {
+            isSendWindowAwaited = false;
+            connection.pool.requestDispatch();
         }
     }
 }
