@@ -33,8 +33,8 @@ public record EngineThreads(
             BiFunction<Integer, String, EventLoopGroup> loopFactory,
             Function<String, Executor> poolFactory) {
         return new EngineThreads(
-                loopFactory.apply(coreCount - coreCount / 2, "ltq-network"),
-                loopFactory.apply(Math.max(1, coreCount / 4), "ltq-peer"),
+                loopFactory.apply(coreCount - coreCount / 4, "ltq-network"),
+                loopFactory.apply(coreCount - coreCount / 2, "ltq-peer"),
                 loopFactory.apply(coreCount - coreCount / 2, "ltq-query"),
                 poolFactory.apply("ltq-parser"),
                 poolFactory.apply("ltq-replay"));
