@@ -106,7 +106,7 @@ are less strict than they once were.
 - [Empty, old and full disks under a bookie](query-log-disk-faults.md)
 - [What a row pins in the log](pinned-documents.md)
 - [The wait of a row for the log](row-latency.md)
-- [The tail of the first result](first-result-tail.md)
+- [The tails of the first result and of the rows](first-result-tail.md)
 - [Expiring results on time](retention.md)
 - [The cost of log maintenance in a large cluster](log-maintenance-cost.md)
 - [Placing logs and keys by zone](zones.md)
