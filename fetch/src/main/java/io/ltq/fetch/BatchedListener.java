@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * no lock passes between cores per document.
  */
 public interface BatchedListener extends FetchListener {
-    /** Returns null to get the batches on the fetcher's own loops. */
+    /** Returns the only loop on which the session requests documents; null to get the batches on the fetcher's own loops. */
     @Nullable
     EventExecutor getEventLoop();
 

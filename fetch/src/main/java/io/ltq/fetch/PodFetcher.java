@@ -21,7 +21,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     private final CredentialRegistry credentials;
     private final DocumentFetcher queryFetcher;
     private final RouteMonitor routeMonitor;
+    private final Map<EventExecutor, WaiterOutbox> outboxesByLoop = new ConcurrentHashMap<>();
 
     /**
      * Starts a fetcher.
@@ -102,12 +105,12 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
             FetchContext context, FetchListener listener, @Nullable IntConsumer returnListener) {
         Credential credential =
                 context.credential() == null ? null : credentials.prepareCredential(context.credential());
-        return new PodSession(
-                new Requester(context, credential, listener, returnListener),
-                listener,
-                router,
-                credentials,
-                timeSource);
+        Requester requester = new Requester(context, credential, listener, returnListener);
+        EventExecutor sessionLoop = requester.getListenerLoop();
+        WaiterOutbox outbox = sessionLoop == null
+                ? new WaiterOutbox(router.getLoops())
+                : outboxesByLoop.computeIfAbsent(sessionLoop, loop -> new WaiterOutbox(router.getLoops()));
+        return new PodSession(requester, listener, router, outbox, credentials, timeSource);
     }
 
     /** Completes once no request of a shard without permits is between its check and its write, or partly written. */

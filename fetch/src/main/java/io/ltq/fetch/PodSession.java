@@ -1,5 +1,7 @@
 package io.ltq.fetch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchListener;
@@ -11,24 +13,21 @@ import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.Requester;
 import io.ltq.fetch.schedule.Waiter;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Collects a query's requests into one foreground and one background batch per event loop. */
+/** Turns a query's requests into waiters for the event loops of their pods. */
 final class PodSession implements FetchSession {
     private final Requester requester;
     private final FetchListener listener;
     private final LoopRouter router;
     private final CredentialRegistry credentials;
     private final TimeSource timeSource;
-    private final List<@Nullable List<Waiter>> batches;
+    private final WaiterOutbox outbox;
 
     PodSession(
             Requester requester,
             FetchListener listener,
             LoopRouter router,
+            WaiterOutbox outbox,
             CredentialRegistry credentials,
             TimeSource timeSource) {
         this.credentials = credentials;
@@ -36,37 +35,33 @@ final class PodSession implements FetchSession {
         this.listener = listener;
         this.router = router;
         this.timeSource = timeSource;
-        batches = new ArrayList<>(Collections.nCopies(2 * router.getLoops().size(), null));
+        this.outbox = outbox;
     }
 
     @Override
     public void requestDocument(int requestId, String iri, FetchPriority priority) {
+        requestEncodedUrl(requestId, iri.getBytes(UTF_8), priority);
+    }
+
+    @Override
+    public void requestEncodedUrl(int requestId, byte[] iri, FetchPriority priority) {
         DocumentUrl url = DocumentUrl.parse(iri);
         if (url == null) {
             listener.onResult(
-                    requestId, new FetchResult.Missed(Reason.BLOCKED_ADDRESS, 0, DocumentUrl.describeRejection(iri)));
+                    requestId,
+                    new FetchResult.Missed(
+                            Reason.BLOCKED_ADDRESS, 0, DocumentUrl.describeRejection(new String(iri, UTF_8))));
             return;
         }
         LoopRouter.Routing routing = router.getRouting();
         Waiter waiter = new Waiter(requester, requestId, url, routing.locator(), priority);
         waiter.setRequestedIri(iri);
-        int batchIndex = 2 * routing.routes().getLoopIndex(waiter.getLocation()) + (priority.isBackground() ? 1 : 0);
-        List<Waiter> batch = batches.get(batchIndex);
-        if (batch == null) {
-            batch = new ArrayList<>();
-            batches.set(batchIndex, batch);
-        }
-        batch.add(waiter);
+        outbox.addWaiter(routing.routes().getLoopIndex(waiter.getLocation()), waiter);
     }
 
     @Override
     public void flushRequests() {
-        for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
-            List<Waiter> batch = batches.set(batchIndex, null);
-            if (batch != null) {
-                router.getLoops().get(batchIndex / 2).submitWaiters(batch);
-            }
-        }
+        outbox.flushWaiters();
     }
 
     @Override

@@ -7,10 +7,7 @@ import io.ltq.engine.rdf.Prefetcher;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.schedule.Requester;
 import io.netty.util.concurrent.EventExecutor;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,11 +34,9 @@ final class ResultOutbox {
             batch = new Batch();
             batchesByLoop.put(listenerLoop, batch);
         }
-        batch.requesters.add(requester);
-        batch.requestIds.add(requestId);
-        batch.results.add(result);
+        batch.addResult(requester, requestId, result);
         batch.isUrgent |= isUrgent;
-        if (batch.results.size() == MAX_BATCH_SIZE) {
+        if (batch.count == MAX_BATCH_SIZE) {
             batchesByLoop.remove(listenerLoop);
             passBatch(listenerLoop, batch);
         } else if (!isFlushScheduled) {
@@ -60,37 +55,57 @@ final class ResultOutbox {
 
     private void passBatch(EventExecutor listenerLoop, Batch batch) {
         if (listenerLoop.equals(fetchLoop)) {
-            batch.run();
+            batch.reportResults();
         } else {
-            PacedEventLoop.postTask(listenerLoop, batch, batch.isUrgent);
+            PacedEventLoop.postTask(
+                    listenerLoop,
+                    () -> {
+                        batch.prefetchDocuments();
+                        batch.reportResults();
+                    },
+                    batch.isUrgent);
         }
     }
 
     /** Runs on the listeners' loop. */
-    private static final class Batch implements Runnable {
-        private static final int INITIAL_CAPACITY = MAX_BATCH_SIZE / 2;
-
-        final List<Requester> requesters = new ArrayList<>(INITIAL_CAPACITY);
-        final IntArrayList requestIds = new IntArrayList(INITIAL_CAPACITY);
-        final List<FetchResult> results = new ArrayList<>(INITIAL_CAPACITY);
+    private static final class Batch {
+        final Requester[] requesters = new Requester[MAX_BATCH_SIZE];
+        final int[] requestIds = new int[MAX_BATCH_SIZE];
+        final FetchResult[] results = new FetchResult[MAX_BATCH_SIZE];
         final Prefetcher prefetcher = new Prefetcher();
+        int count;
         boolean isUrgent;
 
-        @Override
-        public void run() {
+        void addResult(Requester requester, int requestId, FetchResult result) {
+            requesters[count] = requester;
+            requestIds[count] = requestId;
+            results[count++] = result;
+        }
 
+        void reportResults() {
             int sum = 0;
-            for (int index = 0; index < results.size(); index++) {
-                sum += requesters.get(index).loadListenerState(requestIds.getInt(index));
+            for (int index = 0; index < count; index++) {
+                sum += requesters[index].loadListenerState(requestIds[index]);
             }
-            for (FetchResult result : results) {
-                if (result instanceof FetchResult.Fetched document) {
+            prefetcher.consumeValue(sum);
+            for (int index = 0; index < count; index++) {
+                requesters[index].reportResult(requestIds[index], results[index]);
+            }
+        }
+
+        /** Loads the documents, which another core has written. */
+        void prefetchDocuments() {
+            int sum = 0;
+            for (int index = 0; index < count; index++) {
+                if (results[index] instanceof FetchResult.Fetched document) {
                     sum += document.sha256().length + document.body().length;
                 }
             }
             prefetcher.consumeValue(sum);
-            for (int index = 0; index < results.size(); index++) {
-                requesters.get(index).reportResult(requestIds.getInt(index), results.get(index));
+            for (int index = 0; index < count; index++) {
+                if (results[index] instanceof FetchResult.Fetched document) {
+                    prefetcher.prefetchRange(document.body(), 0, document.body().length);
+                }
             }
         }
     }

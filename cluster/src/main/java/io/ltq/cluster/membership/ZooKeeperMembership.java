@@ -186,7 +186,7 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
 
     @Override
     public boolean isOwnedElsewhere(int shard) {
-        Member owner = getOwner(shard);
+        Member owner = authority.getTable().isOwnShard(shard) ? null : getOwner(shard);
         return owner != null && !owner.equals(getSelf());
     }
 

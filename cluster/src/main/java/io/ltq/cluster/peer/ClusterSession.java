@@ -1,5 +1,7 @@
 package io.ltq.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.PodCredential;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.rdf.Prefetcher;
@@ -219,7 +221,7 @@ final class ClusterSession implements FetchSession {
         if (!closed) {
             slots.forEach(slot -> {
                 requests.holdRequest(slot, LOCAL_HOLDER, 0);
-                localSession.requestDocument(slot, requests.getUrl(slot), requests.getPriority(slot));
+                localSession.requestEncodedUrl(slot, requests.copyUrl(slot), requests.getPriority(slot));
             });
             localSession.flushRequests();
         }
@@ -250,7 +252,7 @@ final class ClusterSession implements FetchSession {
             RequestBatch retries = new RequestBatch(this, deferred.slots().size());
             deferred.slots()
                     .forEach(slot -> retries.addRequest(
-                            slot, router.getShard(requests.getUrl(slot)), requests.getPriority(slot)));
+                            slot, router.getShard(requests.copyUrl(slot)), requests.getPriority(slot)));
             dispatcher.dispatchBatch(retries);
         }
     }
@@ -261,12 +263,13 @@ final class ClusterSession implements FetchSession {
             listener.onResult(request.id(), cached);
             return;
         }
-        int slot = requests.addRequest(request.id(), request.url(), request.priority());
+        byte[] url = request.url().getBytes(UTF_8);
+        int slot = requests.addRequest(request.id(), url, request.urlHash(), request.priority());
         if (!followedLinks.claimLink(request.url(), slot)) {
             if (request.hint() != null) {
                 hintsBySlot.put(slot, request.hint());
             }
-            batch.addRequest(slot, router.getShard(request.url()), request.priority());
+            batch.addRequest(slot, router.getShard(url), request.priority());
         }
     }
 

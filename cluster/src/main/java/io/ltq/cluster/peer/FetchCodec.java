@@ -1,5 +1,7 @@
 package io.ltq.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Strings;
 import io.ltq.api.Access;
 import io.ltq.api.PodCredential;
@@ -43,7 +45,12 @@ final class FetchCodec {
     private static final byte JSON_CREDENTIAL = 2;
     private static final byte ISSUED_CREDENTIAL = 3;
 
-    record Request(int number, String url, @Nullable LinkHint hint) {}
+    /** {@code encodedUrl} is in UTF-8. */
+    record Request(int number, byte[] encodedUrl, @Nullable LinkHint hint) {
+        String decodeUrl() {
+            return new String(encodedUrl, UTF_8);
+        }
+    }
 
     private String contentType = "";
 
@@ -65,7 +72,7 @@ final class FetchCodec {
     /** Reads a request's number, URL and hint from a frame of requests or followed links. */
     static Request readRequest(ByteBuf input) {
         int number = input.readInt();
-        return new Request(number, Frames.readString(input), RequestNumber.isHinted(number) ? readHint(input) : null);
+        return new Request(number, Frames.readBytes(input), RequestNumber.isHinted(number) ? readHint(input) : null);
     }
 
     static void writePredicates(ByteBuf output, @Nullable PredicateSet predicates) {

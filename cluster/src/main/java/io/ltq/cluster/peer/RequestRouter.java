@@ -1,5 +1,7 @@
 package io.ltq.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.TransportContext;
@@ -77,6 +79,10 @@ final class RequestRouter {
     }
 
     int getShard(String url) {
+        return getShard(url.getBytes(UTF_8));
+    }
+
+    int getShard(byte[] url) {
         return policyState.locator().getShard(url);
     }
 

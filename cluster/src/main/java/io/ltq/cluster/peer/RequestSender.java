@@ -126,7 +126,7 @@ final class RequestSender {
         ClusterSession session = router.findSession(input.readLong());
         while (session != null && input.readerIndex() < endIndex) {
             FetchCodec.Request link = FetchCodec.readRequest(input);
-            session.getFollowedLinks().addLink(this, link.number(), link.url());
+            session.getFollowedLinks().addLink(this, link.number(), link.decodeUrl());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.ltq.cluster.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.cluster.peer.replay.ReplayingFetcher;
@@ -24,7 +25,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,8 @@ final class RequestServer {
     private final List<ServedSession> unflushedSessions = new ArrayList<>();
 
     private final AnnouncedBodies announcedBodies;
+    /** Few of the sessions have a large body, and visiting the others on each tick would cost a cache miss each. Thread-safe. */
+    private final Set<AnnouncedBodies.Session> openBodySessions = new CopyOnWriteArraySet<>();
 
     private @Nullable PredicateSet nextPredicates;
 
@@ -96,9 +101,9 @@ final class RequestServer {
         while (input.readerIndex() < endIndex) {
             FetchCodec.Request request = FetchCodec.readRequest(input);
             if (request.hint() != null) {
-                session.follower.addHint(request.number(), request.url(), request.hint());
+                session.follower.addHint(request.number(), request.decodeUrl(), request.hint());
             }
-            session.requestDocument(request.number(), request.url());
+            session.requestDocument(request.number(), request.encodedUrl());
         }
     }
 
@@ -155,12 +160,7 @@ final class RequestServer {
     }
 
     void releaseExpiredReservations() {
-        for (ServedSession session : sessions.values()) {
-            AnnouncedBodies.Session bodies = session.bodies;
-            if (bodies != null) {
-                bodies.releaseExpiredReservations();
-            }
-        }
+        openBodySessions.forEach(AnnouncedBodies.Session::releaseExpiredReservations);
     }
 
     void reportFaultDelays() {
@@ -221,7 +221,7 @@ final class RequestServer {
 
     private static void restoreRequest(ByteBuf input, RetainedSession session) {
         FetchCodec.Request request = FetchCodec.readRequest(input);
-        session.addRequest(request.number(), request.url());
+        session.addRequest(request.number(), request.decodeUrl());
     }
 
     private final class ServedSession implements BatchedListener {
@@ -295,7 +295,8 @@ final class RequestServer {
             connection.sendMessage(output -> writeLinks(output, links), FetchPriority.BACKGROUND);
             getEventLoop().execute(() -> {
                 if (sessions.containsKey(id)) {
-                    links.forEach(link -> requestDocument(link.requestNumber(), link.url()));
+                    links.forEach(link ->
+                            requestDocument(link.requestNumber(), link.url().getBytes(UTF_8)));
                     context.counters().addCount(PeerCounter.LINKS_FOLLOWED, links.size());
                     flushSessions();
                 }
@@ -309,6 +310,8 @@ final class RequestServer {
                 bodies = current;
                 if (hasClosedBodies) {
                     current.close();
+                } else {
+                    openBodySessions.add(current);
                 }
             }
             return current;
@@ -319,6 +322,7 @@ final class RequestServer {
             AnnouncedBodies.Session current = bodies;
             if (current != null) {
                 current.close();
+                openBodySessions.remove(current);
             }
         }
 
@@ -327,8 +331,8 @@ final class RequestServer {
             return current == null ? 0 : current.getWaitNanos();
         }
 
-        private void requestDocument(int requestNumber, String url) {
-            localSession.requestDocument(requestNumber, url, RequestNumber.getPriority(requestNumber));
+        private void requestDocument(int requestNumber, byte[] url) {
+            localSession.requestEncodedUrl(requestNumber, url, RequestNumber.getPriority(requestNumber));
             if (unflushedRequestCount++ == 0) {
                 unflushedSessions.add(this);
             }

@@ -46,7 +46,7 @@ final class RequestTable {
     private int slotCount;
 
     /** Adds a request without a holder, and returns its slot. */
-    int addRequest(int requestId, String url, FetchPriority priority) {
+    int addRequest(int requestId, byte[] urlBytes, int urlHash, FetchPriority priority) {
         int slot = slotCount++;
         if (slot % PAGE_SLOT_COUNT == 0) {
             Page[] grown = Arrays.copyOf(pages, pages.length + 1);
@@ -54,7 +54,7 @@ final class RequestTable {
             pages = grown;
         }
         Page page = getPage(slot);
-        byte[] urlBytes = url.getBytes(UTF_8);
+
         int urlStart = getUrlStart(slot);
         int urlEnd = Math.addExact(urlStart, urlBytes.length);
         if (urlEnd > page.urls.length) {
@@ -62,7 +62,7 @@ final class RequestTable {
         }
         System.arraycopy(urlBytes, 0, page.urls, urlStart, urlBytes.length);
         page.fields[toIndex(slot, REQUEST_ID)] = requestId;
-        page.fields[toIndex(slot, URL_HASH)] = url.hashCode();
+        page.fields[toIndex(slot, URL_HASH)] = urlHash;
         page.fields[toIndex(slot, URL_END)] = urlEnd;
         page.fields[toIndex(slot, PRIORITY)] = priority.ordinal();
         return slot;
@@ -112,6 +112,10 @@ final class RequestTable {
     String getUrl(int slot) {
         int start = getUrlStart(slot);
         return new String(getPage(slot).urls, start, getField(slot, URL_END) - start, UTF_8);
+    }
+
+    byte[] copyUrl(int slot) {
+        return Arrays.copyOfRange(getPage(slot).urls, getUrlStart(slot), getField(slot, URL_END));
     }
 
     /** Writes the URL as a string of the peer protocol. */

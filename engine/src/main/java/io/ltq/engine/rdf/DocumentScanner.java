@@ -1,5 +1,7 @@
 package io.ltq.engine.rdf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
 import io.ltq.engine.rdf.jsonld.JsonLdParser;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -39,7 +41,7 @@ final class DocumentScanner {
         int initialSize = triples.size();
         try {
             RdfSyntax bodySyntax = selectSyntax(document.contentType());
-            collector.startDocument(document.url(), document.body().length, budget, triples);
+            collector.startDocument(document.url().getBytes(UTF_8), document.body().length, budget, triples);
             boolean isRdf = switch (bodySyntax) {
                 case TURTLE, N_TRIPLES, N_QUADS, TRIG, N3 -> {
                     byte[] body = charset.decodeUtf8Syntax(document.body(), collector);
@@ -84,7 +86,7 @@ final class DocumentScanner {
      * Scans the body {@code bytes[start, end)} on an event loop, and returns whether it parses. Returns false at once unless
      * it is in UTF-8 and in Turtle or one of its relatives.
      */
-    boolean tryScanRange(String url, String bodyContentType, byte[] bytes, int start, int end, IntArrayList triples) {
+    boolean tryScanRange(byte[] url, String bodyContentType, byte[] bytes, int start, int end, IntArrayList triples) {
         try {
             RdfSyntax bodySyntax = selectSyntax(bodyContentType);
             boolean isSupported = switch (bodySyntax) {

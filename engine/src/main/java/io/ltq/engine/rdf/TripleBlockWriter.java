@@ -72,11 +72,11 @@ public final class TripleBlockWriter {
     }
 
     /**
-     * As {@link #writeBlock(SourceDocument, PredicateSet)} for the body {@code bytes[start, end)}, which it does not copy.
-     * Also returns null unless the body is Turtle or a related syntax in UTF-8.
+     * As {@link #writeBlock(SourceDocument, PredicateSet)} for the body {@code bytes[start, end)}, which it does not copy,
+     * and a {@code url} in UTF-8. Also returns null unless the body is Turtle or a related syntax in UTF-8.
      */
     public byte @Nullable [] writeBlock(
-            String url, String contentType, byte[] bytes, int start, int end, PredicateSet keptPredicates) {
+            byte[] url, String contentType, byte[] bytes, int start, int end, PredicateSet keptPredicates) {
         startBlock(keptPredicates);
         return fitsBlock(contentType, end - start, keptPredicates)
                         && scanner.tryScanRange(url, contentType, bytes, start, end, triples)

@@ -1,7 +1,5 @@
 package io.ltq.engine.rdf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HexFormat;
 import org.apache.commons.codec.digest.DigestUtils;
@@ -49,9 +47,9 @@ public final class TripleCollector {
         }
     }
 
-    void startDocument(String url, int bodyLength, ParseBudget documentBudget, IntArrayList output) {
+    void startDocument(byte[] url, int bodyLength, ParseBudget documentBudget, IntArrayList output) {
         triples = output;
-        encodedUrl = url.getBytes(UTF_8);
+        encodedUrl = url;
         budget = documentBudget;
         blankNodeScope = null;
         tripleCount = 0;

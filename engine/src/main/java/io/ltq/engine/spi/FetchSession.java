@@ -1,5 +1,7 @@
 package io.ltq.engine.spi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryDelay;
 
@@ -11,6 +13,11 @@ public interface FetchSession extends AutoCloseable {
      * exactly one result for {@code requestId}. Redirects are reported, not followed.
      */
     void requestDocument(int requestId, String url, FetchPriority priority);
+
+    /** As {@link #requestDocument} for a URL in UTF-8. The session may keep the array, which must not be modified afterwards. */
+    default void requestEncodedUrl(int requestId, byte[] url, FetchPriority priority) {
+        requestDocument(requestId, new String(url, UTF_8), priority);
+    }
 
     /** Describes the links of the next document to be requested, so that a fetcher may start on them early. */
     default void hintLinks(LinkHint hint) {}

@@ -54,7 +54,7 @@ class TripleBlockTest {
             for (int end = 2 * start; end >= start; end--) {
                 SourceDocument copy = new SourceDocument(URL, "text/turtle", Arrays.copyOfRange(bytes, start, end));
                 byte[] expected = referenceWriter.writeBlock(copy, predicates);
-                assertThat(writer.writeBlock(URL, "text/turtle", bytes, start, end, predicates))
+                assertThat(writer.writeBlock(URL.getBytes(UTF_8), "text/turtle", bytes, start, end, predicates))
                         .as("seed %d, length %d", seed, end - start)
                         .isEqualTo(expected);
                 blockCount += expected != null && expected.length > 0 ? 1 : 0;

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps HTTP responses to the outcomes of the manifest. Confined to one event loop. */
 public final class ResponseInterpreter {
     private static final int MAX_MEMO_SIZE = 512;
+
     /** Content types are kept in manifests and logs, which a pod must not be able to inflate. */
     private static final int MAX_CONTENT_TYPE_LENGTH = 256;
     /** A proxy may join repeated Content-Type fields, of which the last counts. A quoted comma separates nothing. */
@@ -63,10 +64,14 @@ public final class ResponseInterpreter {
             long transferredAtNanos) {}
 
     private final Map<CacheDirectives.Fields, CacheDirectives> directivesMemo = new HashMap<>();
-    private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
+    /** Usually the HTTP parser's shared instance, so that comparisons end at the references. */
+    private @Nullable String lastRdfContentType;
 
     /** Returns whether the body is data. The RDF body of an error status is not. */
     public boolean hasRdfBody(DocumentUrl url, ResponseHead head) {
+        if (head.getStatus() != 200 && head.getStatus() != 203) {
+            return false;
+        }
         String contentType = getContentType(head);
         if (url.representation() == Representation.JSON_LD_CONTEXT) {
             if (findContextAlternate(url, head) != null) {
@@ -78,7 +83,7 @@ public final class ResponseInterpreter {
             }
             lastRdfContentType = contentType;
         }
-        return head.getStatus() == 200 || head.getStatus() == 203;
+        return true;
     }
 
     /** Interprets a response for which {@link #hasRdfBody} holds. */
@@ -145,14 +150,18 @@ public final class ResponseInterpreter {
         byte[] reference =
                 escapeReference(fieldValue.split("#", 2)[0], fieldValue).getBytes(ISO_8859_1);
         TermBuffer resolved = new TermBuffer();
-        new BaseIri(base.text().getBytes(UTF_8)).resolveReference(reference, 0, reference.length, true, resolved);
-        String target = new String(resolved.removeFrom(0), UTF_8);
-        return DocumentUrl.parse(target) == null ? null : target;
+        new BaseIri(base.bytes()).resolveReference(reference, 0, reference.length, true, resolved);
+        byte[] target = resolved.removeFrom(0);
+        return DocumentUrl.parse(target) == null ? null : new String(target, UTF_8);
     }
 
     /** Escapes what {@code reference}, a part of {@code fieldValue}, cannot contain as an IRI. */
     private static String escapeReference(String reference, String fieldValue) {
-        if (reference.chars().allMatch(UrlPaths::isAllowed)) {
+        int allowedCount = 0;
+        while (allowedCount < reference.length() && UrlPaths.isAllowed(reference.charAt(allowedCount))) {
+            allowedCount++;
+        }
+        if (allowedCount == reference.length()) {
             return reference;
         }
         // Field values are decoded as ISO-8859-1, but servers that send non-ASCII references encode them as UTF-8.
@@ -261,7 +270,7 @@ public final class ResponseInterpreter {
     /** Returns the same instance for a run of equal values, so that stored responses share it. */
     private String getContentType(ResponseHead head) {
         String value = requireNonNullElse(head.getField(Field.CONTENT_TYPE), "application/octet-stream");
-        if (value.equals(lastRdfContentType)) {
+        if (lastRdfContentType != null && value.equals(lastRdfContentType)) {
             return lastRdfContentType;
         }
         String types = value.substring(0, Math.min(value.length(), MAX_CONTENT_TYPE_LENGTH));

@@ -81,10 +81,10 @@ final class StoredResponse {
         sharedLifetimeNanos = document.sharedLifetimeNanos();
 
         byte[] entityTag = Objects.toString(response.entityTag(), "").getBytes(ISO_8859_1);
-        urlEnd = url.text().length();
+        urlEnd = url.bytes().length;
         entityTagEnd = urlEnd + entityTag.length;
         fields = ByteBuffer.allocate(entityTagEnd + document.sha256().length)
-                .put(url.text().getBytes(ISO_8859_1))
+                .put(url.bytes())
                 .put(entityTag)
                 .put(document.sha256())
                 .array();
@@ -95,7 +95,7 @@ final class StoredResponse {
     boolean matchesRequest(DocumentUrl url, CredentialScope requestScope) {
         return representation == url.representation()
                 && scope.equals(requestScope)
-                && url.text().equals(new String(fields, 0, urlEnd, ISO_8859_1));
+                && Arrays.equals(fields, 0, urlEnd, url.bytes(), 0, url.bytes().length);
     }
 
     /** Returns whether {@code requestRules} would interpret this response in the same way. */

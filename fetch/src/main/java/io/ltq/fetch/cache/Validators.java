@@ -22,7 +22,7 @@ final class Validators {
     /** A container describes its members, but keeps its tag when one of them changes. */
     private static boolean isContainer(DocumentUrl url, ResponseHead head) {
         String links = head.getField(Field.LINK);
-        return url.getTextWithoutQuery().endsWith("/")
+        return url.bytes()[url.findPathEnd() - 1] == '/'
                 || (links != null
                         && links.contains("Container>")
                         && LinkField.listTargets(links, "type").stream()

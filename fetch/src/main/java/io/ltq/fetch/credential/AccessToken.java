@@ -48,7 +48,10 @@ public final class AccessToken {
                 : Base64URL.encode(Sha256.computeHash(token.getBytes(US_ASCII))).toString();
         signedProof = null;
         expiryMillis = credential.findExpiryMillis().orElse(Long.MAX_VALUE);
-        statesExpiry = TokenClaims.parseToken(token).findExpiryMillis().isPresent();
+        // Every query opens a session at every owner, so the usual token is parsed only once.
+        statesExpiry = credential.expiresAt() == null
+                ? expiryMillis != Long.MAX_VALUE
+                : TokenClaims.parseToken(token).findExpiryMillis().isPresent();
     }
 
     private AccessToken(AccessToken token, SignedProof signedProof) {
@@ -91,7 +94,7 @@ public final class AccessToken {
     }
 
     public void prefetchValue(Prefetcher prefetcher) {
-        authorization.prefetchValue(prefetcher);
+        bearerFields.get(0).prefetchValue(prefetcher);
     }
 
     /**

@@ -18,12 +18,10 @@ public final class CredentialScope {
 
     private final byte[] credentialHash;
     private final int hashCode;
-    private final boolean anonymous;
 
     private CredentialScope(byte[] credentialHash) {
         this.credentialHash = credentialHash;
         this.hashCode = Arrays.hashCode(credentialHash);
-        this.anonymous = credentialHash.length == 0;
     }
 
     /**
@@ -53,15 +51,17 @@ public final class CredentialScope {
         return new PodCredential.IssuedToken(token, HexFormat.of().formatHex(credentialHash));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Reading a field would be a cache miss.
     public boolean isAnonymous() {
-        return anonymous;
+        return this == ANONYMOUS;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof CredentialScope scope
-                && hashCode == scope.hashCode
-                && Arrays.equals(credentialHash, scope.credentialHash);
+        return this == other
+                || (other instanceof CredentialScope scope
+                        && hashCode == scope.hashCode
+                        && Arrays.equals(credentialHash, scope.credentialHash));
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.ltq.fetch.http.HeaderField.Name;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +71,13 @@ final class HpackEncoder {
             int hostStart = "https://".length();
             output.writeByte(LITERAL_WITHOUT_INDEXING | Name.AUTHORITY.staticIndex);
             writeInteger(0, 7, url.pathStart() - hostStart, output);
-            ByteBufUtil.writeUtf8(output, url.text(), hostStart, url.pathStart());
+            output.writeBytes(url.bytes(), hostStart, url.pathStart() - hostStart);
         } else {
             encodeField(authority, output);
         }
         output.writeByte(LITERAL_WITHOUT_INDEXING | PATH_INDEX);
-        writeInteger(0, 7, url.text().length() - url.pathStart(), output);
-        PodHttpClient.writeTarget(url, output);
+        writeInteger(0, 7, url.bytes().length - url.pathStart(), output);
+        url.writeTarget(output);
         encodeField(HeaderField.getAcceptField(url.representation()), output);
         encodeFields(HeaderField.COMMON_FIELDS, output);
         encodeFields(fields, output);

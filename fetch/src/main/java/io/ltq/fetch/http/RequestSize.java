@@ -13,7 +13,7 @@ final class RequestSize {
     private RequestSize() {}
 
     static int countHeadBytes(Exchange exchange) {
-        int byteCount = FIXED_BYTES + exchange.getUrl().text().length();
+        int byteCount = FIXED_BYTES + exchange.getUrl().bytes().length;
         List<HeaderField> fields = exchange.getHeaderFields();
         for (int index = 0; index < fields.size(); index++) {
             byteCount += fields.get(index).value.length;
@@ -23,7 +23,7 @@ final class RequestSize {
 
     /** The URL counts as a field. */
     static int countLargestFieldBytes(Exchange exchange) {
-        int byteCount = exchange.getUrl().text().length();
+        int byteCount = exchange.getUrl().bytes().length;
         for (HeaderField field : exchange.getHeaderFields()) {
             byteCount = Math.max(byteCount, field.value.length);
         }
@@ -39,7 +39,7 @@ final class RequestSize {
     static Failure createRejection(Exchange exchange, int status, String reaction) {
         StringBuilder detail = new StringBuilder(reaction)
                 .append(". The request may be too large for it; its sizes in bytes are: URL ")
-                .append(exchange.getUrl().text().length());
+                .append(exchange.getUrl().bytes().length);
         for (HeaderField field : exchange.getHeaderFields()) {
             detail.append(", ").append(field.name.text).append(' ').append(field.value.length);
         }

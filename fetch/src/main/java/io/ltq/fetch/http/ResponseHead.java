@@ -76,6 +76,11 @@ public final class ResponseHead {
         }
     }
 
+    private record ParsedDate(String text, @Nullable Instant time) {}
+
+    /** Servers send the same Date for a second. */
+    private static volatile ParsedDate lastDate = new ParsedDate("", null);
+
     private final @Nullable String[] values = new String[Field.FIELDS.length];
     private final int status;
 
@@ -130,8 +135,18 @@ public final class ResponseHead {
     /** Returns a field's value as a time; null if it is not an HTTP date. */
     public @Nullable Instant getTime(Field field) {
         String value = getField(field);
-        Date date = value == null ? null : DateFormatter.parseHttpDate(value);
-        return date == null ? null : date.toInstant();
+        if (value == null) {
+            return null;
+        }
+        ParsedDate parsed = lastDate;
+        if (!parsed.text().equals(value)) {
+            Date date = DateFormatter.parseHttpDate(value);
+            parsed = new ParsedDate(value, date == null ? null : date.toInstant());
+            if (field == Field.DATE) {
+                lastDate = parsed;
+            }
+        }
+        return parsed.time();
     }
 
     /** Parses as {@link #getNumber} does. */

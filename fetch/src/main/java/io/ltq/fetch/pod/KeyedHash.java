@@ -1,6 +1,5 @@
 package io.ltq.fetch.pod;
 
-import io.netty.util.AsciiString;
 import java.security.SecureRandom;
 
 /**
@@ -11,26 +10,29 @@ final class KeyedHash {
     private static final long[] SECRETS = new SecureRandom().longs(2).toArray();
     private static final long SEED = SECRETS[0];
     private static final long FACTOR = SECRETS[1] | 1;
-    private static final int CHARACTERS_PER_WORD = Long.SIZE / Character.SIZE;
 
     private KeyedHash() {}
 
-    static long hashText(String text) {
-        return extendHash(SEED, text, 0, text.length(), false);
+    /** Returns the hash of the origin {@code url[0, end)}. */
+    static long hashOrigin(byte[] url, int end) {
+        return extendHash(SEED, url, 0, end, false);
     }
 
-    /** Continues {@code hash} with {@code text[start, end)}, whose ASCII letters count as lower case if {@code ignoresCase}. */
-    static long extendHash(long hash, String text, int start, int end, boolean ignoresCase) {
+    /**
+     * Continues {@code hash} with {@code url[start, end)}, whose ASCII letters count as lower case if {@code ignoresCase}.
+     * {@code end} is at least 8, the length of the shortest origin.
+     */
+    static long extendHash(long hash, byte[] url, int start, int end, boolean ignoresCase) {
         long state = foldProduct(hash + end - start);
-        long word = 0;
-        for (int index = start; index < end; index++) {
-            char character = text.charAt(index);
-            word = word << Character.SIZE | (ignoresCase ? AsciiString.toLowerCase(character) : character);
-            if ((index - start) % CHARACTERS_PER_WORD == CHARACTERS_PER_WORD - 1) {
-                state = foldProduct(state ^ word);
-            }
+        int index = start;
+        for (; end - index > Long.BYTES; index += Long.BYTES) {
+            state = addWord(state, ByteWords.readWord(url, index), ignoresCase);
         }
-        return foldProduct(foldProduct(state) ^ word);
+        return foldProduct(addWord(state, ByteWords.readLastWord(url, index, end), ignoresCase));
+    }
+
+    private static long addWord(long state, long word, boolean ignoresCase) {
+        return foldProduct(state ^ (ignoresCase ? ByteWords.toLowerCase(word) : word));
     }
 
     private static long foldProduct(long value) {

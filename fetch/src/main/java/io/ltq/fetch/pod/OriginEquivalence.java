@@ -1,26 +1,24 @@
 package io.ltq.fetch.pod;
 
 import it.unimi.dsi.fastutil.Hash;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Equates an origin and all its URLs in normal form, so that a lookup by URL needs no substring. */
-final class OriginEquivalence implements Hash.Strategy<String> {
+/** Equates all URLs of an origin, so that a lookup by URL needs no substring. */
+final class OriginEquivalence implements Hash.Strategy<DocumentUrl> {
     @Override
-    public int hashCode(String url) {
-        int hash = 0;
-        for (int index = 0, end = findOriginEnd(url); index < end; index++) {
-            hash = 31 * hash + url.charAt(index);
-        }
-        return hash;
+    public int hashCode(DocumentUrl url) {
+        return ByteWords.hashPrefix(url.bytes(), url.pathStart());
     }
 
     @Override
-    public boolean equals(String url, @Nullable String otherUrl) {
-        if (otherUrl == null) {
-            return false;
-        }
-        int end = findOriginEnd(url);
-        return end == findOriginEnd(otherUrl) && url.regionMatches(0, otherUrl, 0, end);
+    public boolean equals(DocumentUrl url, @Nullable DocumentUrl other) {
+        return other != null && Arrays.equals(url.bytes(), 0, url.pathStart(), other.bytes(), 0, other.pathStart());
+    }
+
+    /** Returns a key that stands for {@code origin}. */
+    static DocumentUrl toKey(String origin) {
+        return new DocumentUrl(origin + "/", origin.length());
     }
 
     static int findOriginEnd(String url) {

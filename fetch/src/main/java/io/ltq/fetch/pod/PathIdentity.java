@@ -26,11 +26,12 @@ final class PathIdentity {
     private PathIdentity() {}
 
     /** Returns whether the first {@code segmentCount} segments of {@code url}, which is in normal form, are their own identity. */
-    static boolean isPlain(String url, int pathStart, int segmentCount) {
-        char previous = 0;
+    static boolean isPlain(DocumentUrl url, int segmentCount) {
+        byte[] bytes = url.bytes();
+        byte previous = 0;
         int slashCount = 0;
-        for (int index = pathStart; index < url.length() && slashCount <= segmentCount; index++) {
-            char character = url.charAt(index);
+        for (int index = url.pathStart(); index < bytes.length && slashCount <= segmentCount; index++) {
+            byte character = bytes[index];
             if (character == '%'
                     || character == ';'
                     || character == '?'

@@ -1,11 +1,13 @@
 package io.ltq.fetch.pod;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The pod of a URL, as far as the fetch policy determines it. It refers to the URL instead of copying the pod's key. Immutable. */
 public final class PodLocation {
-    private final String text;
+    private final byte[] text;
     private final int keyLength;
     private final long keyHash;
     private final int shard;
@@ -13,9 +15,9 @@ public final class PodLocation {
     private final boolean matchedPattern;
     private final int originIndex;
 
-    /** The key is the first {@code keyLength} characters of {@code text}, of which only ASCII letters may be in upper case. */
+    /** The key is the first {@code keyLength} bytes of {@code text}, in UTF-8, of which only ASCII letters may be in upper case. */
     PodLocation(
-            String text,
+            byte[] text,
             int keyLength,
             long keyHash,
             int shard,
@@ -34,24 +36,25 @@ public final class PodLocation {
     /** Returns the {@link #keyHash} of a location whose key is {@code podKey}. */
     public static long hashKey(String podKey) {
         int originLength = OriginEquivalence.findOriginEnd(podKey);
-        return hashKey(KeyedHash.hashText(podKey.substring(0, originLength)), podKey, originLength, podKey.length());
+        byte[] bytes = podKey.getBytes(UTF_8);
+        return hashKey(KeyedHash.hashOrigin(bytes, originLength), bytes, originLength, bytes.length);
     }
 
     /** The hash of a named origin is computed once, so that a URL costs only its path. */
-    static long hashKey(long originHash, String text, int pathStart, int keyLength) {
+    static long hashKey(long originHash, byte[] text, int pathStart, int keyLength) {
         return KeyedHash.extendHash(originHash, text, pathStart, keyLength, true);
     }
 
     /** Returns a keyed hash of {@code url}, which has this location. Equal URLs of one pod have equal hashes. */
     public long hashUrl(DocumentUrl url) {
-        String urlText = url.text();
-        return KeyedHash.extendHash(keyHash, urlText, url.pathStart(), urlText.length(), false)
+
+        return KeyedHash.extendHash(keyHash, url.bytes(), url.pathStart(), url.bytes().length, false)
                 + url.representation().ordinal();
     }
 
     /** Returns the pod's root in lower case and without a trailing slash; the origin if no pattern matched. */
     public String podKey() {
-        return text.substring(0, keyLength).toLowerCase(Locale.ROOT);
+        return new String(text, 0, keyLength, UTF_8).toLowerCase(Locale.ROOT);
     }
 
     public long keyHash() {

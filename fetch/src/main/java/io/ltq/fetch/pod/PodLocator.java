@@ -1,5 +1,6 @@
 package io.ltq.fetch.pod;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.fetch.FetchPolicy;
@@ -42,8 +43,9 @@ public final class PodLocator {
     private final OriginSet uniformOrigins;
     private final OriginSet http2Origins;
 
-    /** The key is an origin or any URL of it. */
-    private final Map<String, NamedOrigin> namedOrigins = new Object2ObjectOpenCustomHashMap<>(new OriginEquivalence());
+    /** The key is any URL of the origin. */
+    private final Map<DocumentUrl, NamedOrigin> namedOrigins =
+            new Object2ObjectOpenCustomHashMap<>(new OriginEquivalence());
 
     /** The key is a pattern's origin or any URL that it matches. */
     private final Map<String, Provider> providers = new Object2ObjectOpenCustomHashMap<>(new DomainEquivalence());
@@ -70,7 +72,8 @@ public final class PodLocator {
                 patterns.stream().collect(Collectors.groupingBy(UrlPattern::getOrigin));
         for (UrlPattern pattern : patterns) {
             String origin = pattern.getOrigin();
-            if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(origin)) {
+            DocumentUrl key = OriginEquivalence.toKey(origin);
+            if (!pattern.hasHostWildcard() && !namedOrigins.containsKey(key)) {
                 List<UrlPattern> applicable = Stream.concat(
                                 requireNonNull(patternsByOrigin.get(origin)).stream(),
                                 wildcardHostPatterns.findMatches(origin).stream())
@@ -79,10 +82,10 @@ public final class PodLocator {
                 List<UrlPattern> shared = patternsByPaths.computeIfAbsent(
                         applicable.stream().map(UrlPattern::getPath).toList(), unused -> applicable);
                 namedOrigins.put(
-                        origin,
+                        key,
                         new NamedOrigin(
                                 namedOrigins.size(),
-                                KeyedHash.hashText(origin),
+                                KeyedHash.hashOrigin(key.bytes(), key.pathStart()),
                                 createRules(origin, true, null),
                                 shared));
             }
@@ -100,7 +103,8 @@ public final class PodLocator {
                         wildcardOrigins.stream(),
                         Stream.of(allowedOrigins, bearerOrigins, uniformOrigins, http2Origins)
                                 .flatMap(OriginSet::streamOrigins))
-                .filter(origin -> !DomainEquivalence.hasWildcardLabel(origin) && !namedOrigins.containsKey(origin))
+                .filter(origin -> !DomainEquivalence.hasWildcardLabel(origin)
+                        && !namedOrigins.containsKey(OriginEquivalence.toKey(origin)))
                 .collect(Collectors.toCollection(() -> new ObjectOpenCustomHashSet<>(new DomainEquivalence())));
         boolean hasLiteralDomains = partialEntries.stream().allMatch(PodLocator::hasLiteralDomain);
         for (String origin : wildcardOrigins) {
@@ -142,37 +146,41 @@ public final class PodLocator {
 
     /** Returns the shard of {@code iri}; 0 if it is malformed, which any owner reports without a request. */
     public int getShard(String iri) {
+        return getShard(iri.getBytes(UTF_8));
+    }
+
+    /** As {@link #getShard(String)} for an IRI in UTF-8. */
+    public int getShard(byte[] iri) {
         DocumentUrl url = DocumentUrl.parse(iri);
         if (url == null) {
             return 0;
         }
         // Executors call this for every URL, so the usual case creates no pod key.
-        NamedOrigin named = namedOrigins.get(url.text());
-        int keyEnd = named != null && hasPlainPod(url) ? findKeyEnd(url.text(), url.pathStart(), named.patterns()) : -1;
+        NamedOrigin named = namedOrigins.get(url);
+        int keyEnd =
+                named != null && hasPlainPod(url) ? findKeyEnd(url.bytes(), url.pathStart(), named.patterns()) : -1;
         if (named == null || keyEnd < 0) {
             return locatePod(url).shard();
         }
-        return computeShard(named.rules().origin(), url.text(), keyEnd, named.index());
+        return computeShard(named.rules().origin(), url.bytes(), keyEnd, named.index());
     }
 
     public PodLocation locatePod(DocumentUrl url) {
-        NamedOrigin named = namedOrigins.get(url.text());
-        Provider provider = named == null ? providers.get(url.text()) : null;
-        OriginRules rules = named == null ? getUnnamedRules(url.getOrigin(), provider) : named.rules();
+        NamedOrigin named = namedOrigins.get(url);
+        String origin = named == null ? url.getOrigin() : named.rules().origin();
+        Provider provider = named == null ? providers.get(origin) : null;
+        OriginRules rules = named == null ? getUnnamedRules(origin, provider) : named.rules();
         int originIndex = named != null ? named.index() : provider != null ? provider.index() : -1;
-        boolean isPlain = hasPlainPod(url);
-        String text = isPlain ? url.text() : toIdentityForm(url);
-        String origin = rules.origin();
+        // The identity form may have letters beyond ASCII.
+        byte[] text = hasPlainPod(url)
+                ? url.bytes()
+                : toIdentityForm(url).toLowerCase(Locale.ROOT).getBytes(UTF_8);
         int keyEnd = findKeyEnd(
                 text, url.pathStart(), named == null ? getUnnamedPatterns(origin, provider) : named.patterns());
-        long originHash = named == null ? KeyedHash.hashText(origin) : named.hash();
+        long originHash = named == null ? KeyedHash.hashOrigin(text, url.pathStart()) : named.hash();
         boolean matchedPattern = keyEnd >= 0;
         keyEnd = matchedPattern ? keyEnd : origin.length();
-        if (!isPlain) {
-            // The identity form may have letters beyond ASCII.
-            text = text.substring(0, keyEnd).toLowerCase(Locale.ROOT);
-            keyEnd = text.length();
-        }
+
         return new PodLocation(
                 text,
                 keyEnd,
@@ -185,11 +193,11 @@ public final class PodLocator {
 
     /** Only the part of the path that a pattern matches must be in identity form, and nearly always is. */
     private boolean hasPlainPod(DocumentUrl url) {
-        return PathIdentity.isPlain(url.text(), url.pathStart(), maxPatternDepth);
+        return PathIdentity.isPlain(url, maxPatternDepth);
     }
 
     /** Returns the end index in {@code text} of the first pattern that matches, or -1. */
-    private static int findKeyEnd(String text, int pathStart, List<UrlPattern> patterns) {
+    private static int findKeyEnd(byte[] text, int pathStart, List<UrlPattern> patterns) {
         for (int index = 0; index < patterns.size(); index++) {
             int end = patterns.get(index).matchPath(text, pathStart);
             if (end >= 0) {
@@ -210,10 +218,10 @@ public final class PodLocator {
     }
 
     /** An origin's shards are adjacent, so that a range of shards has few origins. All nodes must compute the same. */
-    private int computeShard(String origin, String text, int keyLength, int originIndex) {
+    private int computeShard(String origin, byte[] text, int keyLength, int originIndex) {
         int podKeyHash = origin.hashCode();
         for (int index = origin.length(); index < keyLength; index++) {
-            podKeyHash = 31 * podKeyHash + AsciiString.toLowerCase(text.charAt(index));
+            podKeyHash = 31 * podKeyHash + AsciiString.toLowerCase((char) text[index]);
         }
         int hash = HashCommon.murmurHash3(podKeyHash) & (HALF_SHARD_COUNT - 1);
         return originIndex < 0
@@ -223,7 +231,7 @@ public final class PodLocator {
 
     /** Returns the rules for {@code origin}, a value of {@link DocumentUrl#getOrigin}. */
     public OriginRules getRules(String origin) {
-        NamedOrigin named = namedOrigins.get(origin);
+        NamedOrigin named = namedOrigins.get(OriginEquivalence.toKey(origin));
         return named == null ? getUnnamedRules(origin, providers.get(origin)) : named.rules();
     }
 
@@ -253,7 +261,7 @@ public final class PodLocator {
     /** Returns {@code url} without its query and with the path that {@link PathIdentity} gives it. */
     public static String toIdentityForm(DocumentUrl url) {
         String text = url.getTextWithoutQuery();
-        return PathIdentity.isPlain(text, url.pathStart(), Integer.MAX_VALUE)
+        return PathIdentity.isPlain(new DocumentUrl(text, url.pathStart()), Integer.MAX_VALUE)
                 ? text
                 : url.getOrigin() + PathIdentity.toIdentityPath(text.substring(url.pathStart()));
     }

@@ -1,10 +1,12 @@
 package io.ltq.fetch.pod;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.ltq.engine.rdf.ByteSearch;
 import io.ltq.engine.spi.UrlPaths;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.Locale;
-import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -25,20 +27,29 @@ final class UrlNormalizer {
     private static final int MAX_PORT = 65_535;
 
     private static final String LABEL_CHARACTERS = "abcdefghijklmnopqrstuvwxyz0123456789-_";
-    private static final boolean[] LABEL = createTable(character -> LABEL_CHARACTERS.indexOf(character) >= 0);
-    private static final boolean[] PATH_OR_QUERY = createTable(UrlPaths::isAllowed);
+    private static final long HTTPS_PREFIX = ByteWords.readWord("https://".getBytes(US_ASCII), 0);
+    private static final long HTTP_PREFIX = ByteWords.readWord("http://\0".getBytes(US_ASCII), 0);
+
+    // The bits of a byte's class. Shifting SLASH right gives DOT.
+    private static final int NOT_IN_PATH = 1;
+    private static final int DOT = 2;
+    private static final int SLASH = 4;
+    private static final int LABEL = 16;
+
+    private static final int[] CLASSES =
+            IntStream.range(0, 256).map(UrlNormalizer::classifyByte).toArray();
 
     private UrlNormalizer() {}
 
     /** Returns the index of the path if {@code iri} is certainly in normal form, else -1. */
-    static int findPathStartIfNormal(String iri) {
-        boolean secure = iri.startsWith("https://");
-        if (!secure && !iri.startsWith("http://")) {
+    static int findPathStartIfNormal(byte[] iri) {
+        long prefix = iri.length < Long.BYTES ? 0 : ByteWords.readWord(iri, 0);
+        if (prefix != HTTPS_PREFIX && (prefix & (-1L >>> Byte.SIZE)) != HTTP_PREFIX) {
             return -1;
         }
-        int hostStart = secure ? "https://".length() : "http://".length();
-        int pathStart = iri.indexOf('/', hostStart);
-        return pathStart >= 0
+        int hostStart = prefix == HTTPS_PREFIX ? "https://".length() : "http://".length();
+        int pathStart = ByteSearch.findEither(iri, hostStart, iri.length, '/', '/');
+        return pathStart < iri.length
                         && pathStart - hostStart <= MAX_HOST_LENGTH
                         && isNormalAuthority(iri, hostStart, pathStart)
                         && isNormalPath(iri, pathStart)
@@ -68,12 +79,12 @@ final class UrlNormalizer {
         return scheme + "://" + host + (port == defaultPort ? "" : ":" + port) + path + query;
     }
 
-    private static boolean isNormalAuthority(String iri, int start, int end) {
+    private static boolean isNormalAuthority(byte[] iri, int start, int end) {
         int labelLength = 0;
         for (int index = start; index < end; index++) {
-            char character = iri.charAt(index);
-            if (contains(LABEL, character)) {
-                boolean hasLeadingZero = labelLength == 0 && character == '0' && contains(LABEL, iri.charAt(index + 1));
+            byte character = iri[index];
+            if (isLabelByte(character)) {
+                boolean hasLeadingZero = labelLength == 0 && character == '0' && isLabelByte(iri[index + 1]);
                 if (hasLeadingZero || ++labelLength > MAX_LABEL_LENGTH) {
                     return false;
                 }
@@ -86,10 +97,10 @@ final class UrlNormalizer {
         return labelLength > 0;
     }
 
-    private static boolean isNormalPort(String iri, int start, int end) {
+    private static boolean isNormalPort(byte[] iri, int start, int end) {
         int port = 0;
         for (int index = start; index < end; index++) {
-            int digit = iri.charAt(index) - '0';
+            int digit = iri[index] - '0';
             port = port * 10 + digit;
             if (digit < 0 || digit > 9 || port == 0 || port > MAX_PORT) {
                 return false;
@@ -98,16 +109,16 @@ final class UrlNormalizer {
         return port != 0 && port != Origin.HTTP_PORT && port != Origin.HTTPS_PORT;
     }
 
-    private static boolean isNormalPath(String iri, int start) {
-        char previous = 0;
-        for (int index = start; index < iri.length(); index++) {
-            char character = iri.charAt(index);
-            if (!contains(PATH_OR_QUERY, character) || (character == '.' && previous == '/')) {
-                return false;
-            }
-            previous = character;
+    /** The loop has no branch that depends on the bytes. */
+    private static boolean isNormalPath(byte[] iri, int start) {
+        int violations = 0;
+        int previousClass = 0;
+        for (int index = start; index < iri.length; index++) {
+            int byteClass = CLASSES[iri[index] & 0xff];
+            violations |= byteClass & (NOT_IN_PATH | previousClass >> 1);
+            previousClass = byteClass;
         }
-        return true;
+        return violations == 0;
     }
 
     private static @Nullable String normalizeHost(String spelling) {
@@ -128,13 +139,14 @@ final class UrlNormalizer {
         return host.length() <= MAX_HOST_LENGTH && HOST_NAME.matcher(host).matches() ? host : null;
     }
 
-    private static boolean contains(boolean[] table, int character) {
-        return character < table.length && table[character];
+    private static boolean isLabelByte(byte character) {
+        return (CLASSES[character & 0xff] & LABEL) != 0;
     }
 
-    private static boolean[] createTable(IntPredicate isMember) {
-        boolean[] table = new boolean[128];
-        IntStream.range(0, table.length).forEach(character -> table[character] = isMember.test(character));
-        return table;
+    private static int classifyByte(int character) {
+        return (UrlPaths.isAllowed(character) ? 0 : NOT_IN_PATH)
+                | (character == '.' ? DOT : 0)
+                | (character == '/' ? SLASH : 0)
+                | (LABEL_CHARACTERS.indexOf(character) >= 0 ? LABEL : 0);
     }
 }

@@ -1,5 +1,9 @@
 package io.ltq.fetch.pod;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.ltq.engine.rdf.ByteSearch;
+import io.netty.util.AsciiString;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -17,6 +21,7 @@ final class UrlPattern {
     /** In lower case, without a trailing slash. */
     private final String path;
 
+    private final byte[] pathBytes;
     private final int depth;
     private final boolean hostWildcard;
     /** Whether the host's wildcards match numbers only, so that 127.*.*.* does not match 127.a.example.org. */
@@ -25,6 +30,7 @@ final class UrlPattern {
     private UrlPattern(String origin, String path) {
         this.origin = origin;
         this.path = path;
+        pathBytes = path.getBytes(UTF_8);
         this.depth = path.split("/", -1).length - 1;
         this.hostWildcard = origin.contains("*");
         this.ipv4 = IPV4_ORIGIN.matcher(origin).matches();
@@ -91,23 +97,24 @@ final class UrlPattern {
         return index == candidate.length();
     }
 
-    /** Returns the end index of the match in {@code url}, which has no query within the pattern's depth, or -1 if the path does not match. */
-    int matchPath(String url, int pathStart) {
+    /**
+     * Returns the end index of the match in {@code url}, or -1 if the path does not match. It is in UTF-8, has no query within the
+     * pattern's depth, and only its ASCII letters may be in upper case.
+     */
+    int matchPath(byte[] url, int pathStart) {
         int index = pathStart;
-        for (int patternIndex = 0; patternIndex < path.length(); patternIndex++) {
-            char expected = path.charAt(patternIndex);
+        for (byte expected : pathBytes) {
             int start = index;
             if (expected == '*') {
-                int slashIndex = url.indexOf('/', index);
-                index = slashIndex < 0 ? url.length() : slashIndex;
-            } else if (index < url.length() && Character.toLowerCase(url.charAt(index)) == expected) {
+                index = ByteSearch.findEither(url, index, url.length, '/', '/');
+            } else if (index < url.length && (byte) AsciiString.toLowerCase((char) url[index]) == expected) {
                 index++;
             }
             if (index == start) {
                 return -1;
             }
         }
-        return index == url.length() || url.charAt(index) == '/' ? index : -1;
+        return index == url.length || url[index] == '/' ? index : -1;
     }
 
     private boolean isWildcardCharacter(char character) {

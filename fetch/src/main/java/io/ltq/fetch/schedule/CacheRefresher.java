@@ -1,5 +1,6 @@
 package io.ltq.fetch.schedule;
 
+import static io.ltq.fetch.FetchTimes.MIN_TICK_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,10 +15,12 @@ import io.ltq.fetch.cache.CacheDirectives;
 import io.ltq.fetch.cache.PodResponse;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocator;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -48,7 +51,6 @@ final class CacheRefresher {
         final PodLocator locator;
 
         long lastUseNanos;
-        long dueNanos;
 
         Entry(Waiter waiter) {
             url = waiter.url;
@@ -60,14 +62,16 @@ final class CacheRefresher {
     private final RunningClock clock;
     private final FetchCounters counters;
     private final DemandMeter demand;
-    private final Map<String, Entry> entriesByUrl = new HashMap<>();
+    private final Map<DocumentUrl, Entry> entriesByUrl = new HashMap<>();
 
     /** The entries whose refresh is not in progress. */
-    private final Queue<Entry> scheduledEntries =
-            new PriorityQueue<>(Comparator.comparingLong(entry -> entry.dueNanos));
+    private final Long2ObjectMap<List<Entry>> entriesByDueTick = new Long2ObjectOpenHashMap<>();
 
     /** Thread-safe, because a waiter may be passed to another event loop. */
     private final Queue<Runnable> completions = new ConcurrentLinkedQueue<>();
+
+    /** The last tick whose entries have been handled. */
+    private long currentTick;
 
     private long currentSecond;
     private int refreshCountInSecond;
@@ -87,13 +91,13 @@ final class CacheRefresher {
                 || SECONDS.toNanos(directives.lifetimeSeconds()) < MIN_LIFETIME_NANOS) {
             return;
         }
-        Entry entry = entriesByUrl.get(waiter.url.getCacheKey());
+        Entry entry = entriesByUrl.get(waiter.url);
         if (entry == null) {
             if (entriesByUrl.size() == MAX_DOCUMENT_COUNT) {
                 return;
             }
             entry = new Entry(waiter);
-            entriesByUrl.put(waiter.url.getCacheKey(), entry);
+            entriesByUrl.put(waiter.url, entry);
             scheduleRefresh(entry, fetched);
         }
         entry.lastUseNanos = clock.getNanos();
@@ -108,22 +112,30 @@ final class CacheRefresher {
             currentSecond = nowNanos / SECONDS.toNanos(1);
             refreshCountInSecond = 0;
         }
-        while (!scheduledEntries.isEmpty() && scheduledEntries.element().dueNanos <= nowNanos) {
-            Entry entry = scheduledEntries.remove();
-            if (nowNanos - entry.lastUseNanos < RETENTION_NANOS
-                    && refreshCountInSecond < demand.getDemandPerSecond() / DEMAND_PER_REFRESH) {
-                refreshCountInSecond++;
-                startRefresh(entry);
-            } else {
-                removeEntry(entry);
+        while (currentTick < nowNanos / MIN_TICK_NANOS) {
+            List<Entry> dueEntries = entriesByDueTick.remove(++currentTick);
+            if (dueEntries != null) {
+                dueEntries.forEach(this::refreshOrRemove);
             }
+        }
+    }
+
+    private void refreshOrRemove(Entry entry) {
+        if (clock.getNanos() - entry.lastUseNanos < RETENTION_NANOS
+                && refreshCountInSecond < demand.getDemandPerSecond() / DEMAND_PER_REFRESH) {
+            refreshCountInSecond++;
+            startRefresh(entry);
+        } else {
+            removeEntry(entry);
         }
     }
 
     /** A response to a credential has no shared lifetime, so its anonymous version is due at once. */
     private void scheduleRefresh(Entry entry, FetchResult.Fetched fetched) {
-        entry.dueNanos = clock.getNanos() + getRemainingNanos(fetched) - LEAD_TIME_NANOS;
-        scheduledEntries.add(entry);
+        long dueNanos = clock.getNanos() + getRemainingNanos(fetched) - LEAD_TIME_NANOS;
+        entriesByDueTick
+                .computeIfAbsent(Math.max(currentTick + 1, dueNanos / MIN_TICK_NANOS), tick -> new ArrayList<>())
+                .add(entry);
     }
 
     /** Returns for how much longer {@code fetched} serves queries with default settings. */
@@ -158,6 +170,6 @@ final class CacheRefresher {
     }
 
     private void removeEntry(Entry entry) {
-        entriesByUrl.remove(entry.url.getCacheKey());
+        entriesByUrl.remove(entry.url);
     }
 }

@@ -191,6 +191,9 @@ final class FairQueue {
         sharedLane.removeIf(request -> request.state != PodRequest.State.QUEUED);
         lanes.forEach(lane -> lane.requests.removeIf(FairQueue::hasLeftLane));
         lanes.removeIf(Lane::isEmpty);
+        if (lanes.isEmpty()) {
+            return new ArrayList<>(new LinkedHashSet<>(sharedLane));
+        }
         List<Entry> entries = new ArrayList<>();
         lanes.forEach(lane -> lane.requests.forEach(request -> entries.add(new Entry(lane, request))));
         Iterator<Entry> byDemand = entries.stream().sorted(DEMAND_ORDER).iterator();

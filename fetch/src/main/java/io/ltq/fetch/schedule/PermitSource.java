@@ -11,8 +11,7 @@ import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocation;
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -26,12 +25,15 @@ final class PermitSource {
     private final SendAuthority authority;
     private final RunningClock clock;
 
-    /** Filled only while there are former owners; the least recently used is first. */
-    private final Map<String, ServerReads> readsByOrigin = new LinkedHashMap<>(16, 0.75f, true);
+    /** Filled only while there are former owners. */
+    private final Map<String, ServerReads> readsByOrigin = new HashMap<>();
+
+    private long lastExpiryNanos;
 
     PermitSource(SendAuthority authority, RunningClock clock) {
         this.authority = authority;
         this.clock = clock;
+        lastExpiryNanos = clock.getMonotonicNanos();
     }
 
     PermitGrant getGrant(PodLocation location) {
@@ -60,17 +62,21 @@ final class PermitSource {
     void recordResponse(PodRequest request) {
         long nowNanos = clock.getMonotonicNanos();
         if (authority.hasFormerOwners(nowNanos)) {
-            readsByOrigin
-                    .computeIfAbsent(request.location.rules().origin(), origin -> new ServerReads(nowNanos))
-                    .recordResponse(request.sentAtNanos, nowNanos);
+            String origin = request.location.rules().origin();
+            ServerReads reads = readsByOrigin.get(origin);
+            if (reads == null) {
+                reads = new ServerReads(nowNanos);
+                readsByOrigin.put(origin, reads);
+            }
+            reads.recordResponse(request.sentAtNanos, nowNanos);
         }
     }
 
     void removeExpiredOrigins() {
-        Iterator<ServerReads> iterator = readsByOrigin.values().iterator();
-        while (iterator.hasNext()
-                && clock.getMonotonicNanos() - iterator.next().lastResponseNanos > MAX_SERVER_PAUSE_NANOS) {
-            iterator.remove();
+        long nowNanos = clock.getMonotonicNanos();
+        if (nowNanos - lastExpiryNanos >= MAX_SERVER_PAUSE_NANOS) {
+            lastExpiryNanos = nowNanos;
+            readsByOrigin.values().removeIf(reads -> nowNanos - reads.lastResponseNanos > MAX_SERVER_PAUSE_NANOS);
         }
     }
 
@@ -81,6 +87,10 @@ final class PermitSource {
 
         private final ArrayDeque<Sample> samples = new ArrayDeque<>(2);
         private long readUntilNanos;
+        // From the two ends of samples, so that most calls read no sample.
+        private long lastSentNanos;
+        private long nextReleaseNanos;
+
         private long lastResponseNanos;
 
         /** By when the server has read what it received during its last silence. */
@@ -89,6 +99,8 @@ final class PermitSource {
         ServerReads(long nowNanos) {
             readUntilNanos = nowNanos - MAX_SERVER_PAUSE_NANOS;
             lastResponseNanos = readUntilNanos;
+            lastSentNanos = readUntilNanos;
+            nextReleaseNanos = nowNanos;
         }
 
         void recordResponse(long sentNanos, long nowNanos) {
@@ -97,12 +109,12 @@ final class PermitSource {
                 caughtUpNanos = nowNanos + FORWARDING_BOUND_NANOS;
             }
             lastResponseNanos = nowNanos;
-            long knownNanos =
-                    samples.isEmpty() ? readUntilNanos : samples.getLast().sentNanos();
-            if (sentNanos - knownNanos >= MAX_TICK_NANOS) {
+            if (sentNanos - lastSentNanos >= MAX_TICK_NANOS) {
+                lastSentNanos = sentNanos;
                 applyDueSamples(nowNanos);
                 samples.add(new Sample(
                         sentNanos, nowNanos + Math.max(0, caughtUpNanos - nowNanos) + SendAuthority.WINDOW_NANOS));
+                nextReleaseNanos = samples.getFirst().releaseNanos();
             }
         }
 
@@ -113,8 +125,10 @@ final class PermitSource {
         }
 
         private void applyDueSamples(long nowNanos) {
-            while (!samples.isEmpty() && nowNanos - samples.getFirst().releaseNanos() >= 0) {
+            while (nowNanos - nextReleaseNanos >= 0 && !samples.isEmpty()) {
                 readUntilNanos = samples.remove().sentNanos();
+                nextReleaseNanos =
+                        samples.isEmpty() ? nowNanos : samples.getFirst().releaseNanos();
             }
         }
     }

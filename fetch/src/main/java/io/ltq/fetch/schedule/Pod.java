@@ -139,6 +139,11 @@ final class Pod {
         return firstExchange != null;
     }
 
+    /** Returns whether an open exchange was sent at or after {@code startNanos}. The newest is the list's head. */
+    boolean hasExchangeSince(long startNanos) {
+        return firstExchange != null && firstExchange.startNanos >= startNanos;
+    }
+
     /** Returns a copy of the list of open exchanges, because ending one can reset a connection and so end others. */
     List<PodExchange> listExchanges() {
         List<PodExchange> exchanges = new ArrayList<>();

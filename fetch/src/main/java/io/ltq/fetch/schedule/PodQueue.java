@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are on the running clock. Confined to the pod's event loop.
  */
 final class PodQueue {
+    private static final Comparator<PodRequest> PROMOTION_ORDER = comparingLong(request -> request.promotionNanos);
+
     /** Written by {@link RequestDispatcher}: whether the queue waits for authority rather than for the pod limit. */
     boolean faultDelayed;
 
@@ -178,10 +181,10 @@ final class PodQueue {
     /** Returns the requests in about the order in which they will be sent if no others arrive. */
     List<PodRequest> listRequests() {
         List<PodRequest> requests = foreground == null ? new ArrayList<>() : foreground.listRequests();
-        PromotionHeap.listRequests(peekBackground()).stream()
-                .filter(request -> request.background)
-                .sorted(comparingLong(request -> request.promotionNanos))
-                .forEachOrdered(requests::add);
+        List<PodRequest> yielding = PromotionHeap.listRequests(peekBackground());
+        yielding.removeIf(request -> !request.background);
+        yielding.sort(PROMOTION_ORDER);
+        requests.addAll(yielding);
         return issuerQueue == null ? requests : interleaveRequests(issuerQueue.listRequests(), requests);
     }
 

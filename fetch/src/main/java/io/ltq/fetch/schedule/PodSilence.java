@@ -2,7 +2,7 @@ package io.ltq.fetch.schedule;
 
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.pod.DocumentUrl;
-import java.util.HashSet;
+import it.unimi.dsi.fastutil.objects.ObjectArraySet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class PodSilence {
     long serverSilenceNanos;
 
     /** Those with a timeout; empty unless the pod stands for an origin's URLs of unknown storage root. */
-    private final Set<@Nullable String> directoryKeys = new HashSet<>();
+    private final Set<@Nullable String> directoryKeys = new ObjectArraySet<>();
 
     /** For how long a request went unanswered. */
     private long silenceNanos;
@@ -75,8 +75,7 @@ final class PodSilence {
     /** Returns whether {@code pod} has a later request, whose response would show that only some documents time out. */
     boolean awaitsLaterRequest(Pod pod) {
         return timedOutAtNanos != WHOLE_SERVER
-                && (pod.limiter.hasReservations()
-                        || pod.listExchanges().stream().anyMatch(exchange -> exchange.startNanos >= timedOutAtNanos));
+                && (pod.limiter.hasReservations() || pod.hasExchangeSince(timedOutAtNanos));
     }
 
     /** Returns for how much longer the evidence is valid. */

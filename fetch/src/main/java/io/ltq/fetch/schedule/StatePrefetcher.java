@@ -49,6 +49,7 @@ final class StatePrefetcher implements ExchangePrefetcher {
             addWaiter(batch.get(index));
         }
         loadWaiters();
+        loadCredentials();
         loadUrls();
         int sum = 0;
         for (int index = 0; index < waiterCount; index++) {
@@ -56,19 +57,19 @@ final class StatePrefetcher implements ExchangePrefetcher {
             sum += podTable.loadSlot(waiter.location.keyHash()) + requestIndex.loadSlot(waiter.urlHash);
         }
         for (int index = 0; index < waiterCount; index++) {
-            int hashCode = waiters[index].urlHashCode;
+            int hashCode = waiters[index].url.hashCode();
             sum += history.loadSlot(hashCode) + cache.loadSlot(hashCode);
         }
         for (int index = 0; index < waiterCount; index++) {
             addPod(podTable.findPod(waiters[index].location.keyHash()));
         }
         for (int index = 0; index < waiterCount; index++) {
-            sum += cache.loadEntry(waiters[index].urlHashCode);
+            sum += cache.loadEntry(waiters[index].url.hashCode());
         }
         loadPods();
         loadQueues();
         for (int index = 0; index < waiterCount; index++) {
-            cache.prefetchContent(waiters[index].urlHashCode, prefetcher);
+            cache.prefetchContent(waiters[index].url.hashCode(), prefetcher);
         }
         endBatch(sum);
     }
@@ -89,18 +90,18 @@ final class StatePrefetcher implements ExchangePrefetcher {
             addRequest(requests[index].heapChild);
         }
         loadRequests();
+        loadCredentials();
         endBatch(sum);
     }
 
     @Override
     public void prefetchWrites(List<Exchange> batch) {
+        // The requests got their permits during this tick, which has loaded them and their pods.
         addExchanges(batch);
-        loadRequests();
-        loadUrls();
         for (int index = 0; index < requestCount; index++) {
-            addPod(requests[index].pod);
+            addWaiter(requests[index].peekWaiter());
         }
-        loadPods();
+        loadUrls();
         AccessToken previousToken = null;
         for (int index = 0; index < requestCount; index++) {
             AccessToken token = requests[index].token;
@@ -132,6 +133,12 @@ final class StatePrefetcher implements ExchangePrefetcher {
             PodRequest request = requests[index];
             addPod(request.pod);
             sum += requestIndex.loadSlot(request.urlHash) + history.loadSlot(request.url.hashCode());
+        }
+        for (int index = 0; index < requestCount; index++) {
+            PodRequest request = requests[index];
+            sum += request.token == null
+                    ? cache.loadSlot(request.url.hashCode())
+                    : (int) request.token.getExpiryMillis();
         }
         loadPods();
         endBatch(sum);
@@ -165,8 +172,8 @@ final class StatePrefetcher implements ExchangePrefetcher {
             sum += waiters[index].location.shard() + waiters[index].url.pathStart();
         }
         for (int index = 0; index < waiterCount; index++) {
-            String text = waiters[index].url.text();
-            sum += text.charAt(0) + text.charAt(text.length() - 1);
+            byte[] text = waiters[index].url.bytes();
+            sum += text[text.length - 1];
         }
         prefetcher.consumeValue(sum);
     }
@@ -219,8 +226,13 @@ final class StatePrefetcher implements ExchangePrefetcher {
             Requester requester = waiters[index].requester;
             sum += requester.context.fetchTimeoutMs() + (int) requester.id + (requester.isClosed() ? 1 : 0);
         }
+        prefetcher.consumeValue(sum);
+    }
+
+    private void loadCredentials() {
+        int sum = 0;
         for (int index = 0; index < waiterCount; index++) {
-            Credential credential = waiters[index].credential;
+            Credential credential = waiters[index].requester.credential;
             if (credential != null) {
                 sum += credential.scope().hashCode()
                         + (credential.bearerToken() == null

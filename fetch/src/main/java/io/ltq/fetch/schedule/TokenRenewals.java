@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +27,6 @@ final class TokenRenewals {
 
     /** Servers update the value of their Date field once a second, so it can be that much too early. */
     private static final long DATE_RESOLUTION_MS = 1000;
-
-    private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 404);
 
     private record ExpiredCredential(Requester requester, CredentialScope tokenScope) {
         boolean isObsolete() {
@@ -61,7 +58,7 @@ final class TokenRenewals {
     boolean isResponseToExpiredToken(@Nullable AccessToken token, ResponseHead head) {
         return token != null
                 && token.getExpiryMillis() != Long.MAX_VALUE
-                && (clock.getEpochMillis() >= token.getExpiryMillis() || REFUSAL_STATUSES.contains(head.getStatus()))
+                && (clock.getEpochMillis() >= token.getExpiryMillis() || isRefusal(head.getStatus()))
                 && getPodMillis(token, head) >= token.getExpiryMillis();
     }
 
@@ -96,6 +93,10 @@ final class TokenRenewals {
             }
             return true;
         });
+    }
+
+    private static boolean isRefusal(int status) {
+        return status == 401 || status == 403 || status == 404;
     }
 
     /** Returns the latest time that the pod's clock may have shown, or this node's time if the expiry is on that clock. */

@@ -18,6 +18,7 @@ import io.ltq.fetch.http.TokenGrant;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,13 @@ public final class Waiter {
     final int requestId;
     final DocumentUrl url;
 
-    /** That of {@link #url}, computed while its text was in the processor's cache. */
-    final int urlHashCode;
-
     /** The key of {@link #url} in the {@link RequestIndex}. */
     long urlHash;
 
     final FetchPriority priority;
     PodLocator locator;
     PodLocation location;
-    /** The session's credential, if it may be sent to this document's origin. */
+    /** The session's credential at the last admission, if it may be sent to this document's origin. */
     @Nullable
     Credential credential;
     /** The scope of {@link #credential}. */
@@ -90,7 +88,7 @@ public final class Waiter {
         this.requester = requester;
         this.requestId = requestId;
         this.url = url;
-        urlHashCode = url.hashCode();
+
         requiresCredential = TokenGrant.isRequestedBy(url);
         locatePod(locator);
     }
@@ -118,8 +116,8 @@ public final class Waiter {
         return priority.isBackground();
     }
 
-    public void setRequestedIri(String iri) {
-        hasRequestedSpelling = iri.equals(url.text());
+    public void setRequestedIri(byte[] iri) {
+        hasRequestedSpelling = Arrays.equals(iri, url.bytes());
     }
 
     public PodLocation getLocation() {
@@ -147,7 +145,6 @@ public final class Waiter {
         location = currentLocator.locatePod(url);
         urlHash = location.hashUrl(url);
         pendingToken = null;
-        updateCredential();
     }
 
     /** Returns the token for which it has waited, which must stay with its credential, or adopts the session's current one. */

@@ -96,7 +96,7 @@ final class WaiterOutcomes {
         byte[] block = predicates == null
                 ? null
                 : blockWriter.writeBlock(
-                        waiter.url.text(), contentType, body.array(), body.start(), body.end(), predicates);
+                        waiter.url.bytes(), contentType, body.array(), body.start(), body.end(), predicates);
         return block == null ? null : new Content(block, body.sha256(), predicates);
     }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,28 @@ class PodLocatorTest {
                         "https://a.sub.test:8443"))
                 .filteredOn(origin -> locator.getRules(origin).acceptsBearer())
                 .containsExactly("https://a.sub.test");
+    }
+
+    @Test
+    void identifiesPodByEachByteOfItsNameInEitherCase() {
+        Set<Long> hashes = new HashSet<>();
+        int nameCount = 0;
+        for (int length = 1; length <= 26; length++) {
+            for (int index = 0; index < length; index++) {
+                for (char character : "@az0_".toCharArray()) {
+                    String name = "m".repeat(index) + character + "m".repeat(length - index - 1);
+                    long hash = locator.locatePod(DocumentUrl.parse("https://pods.test/" + name + "/a"))
+                            .keyHash();
+                    assertThat(locator.locatePod(
+                                            DocumentUrl.parse("https://pods.test/" + name.toUpperCase(Locale.ROOT)))
+                                    .keyHash())
+                            .isEqualTo(hash);
+                    hashes.add(hash);
+                    nameCount++;
+                }
+            }
+        }
+        assertThat(hashes).hasSize(nameCount);
     }
 
     @Test

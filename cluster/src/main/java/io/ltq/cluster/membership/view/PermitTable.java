@@ -82,6 +82,11 @@ public final class PermitTable {
         return owner == null ? null : owner.member();
     }
 
+    /** Returns whether the requests for {@code shard} go to this node, which for most shards reads only one bit. */
+    public boolean isOwnShard(int shard) {
+        return self != null && isOwnShard(shard, self);
+    }
+
     public PermitGrant getGrant(int shard, long nowNanos) {
         if (self == null || nowNanos - releaseTimes.getInitialReleaseNanos() < 0) {
             return PermitGrant.NONE;
