@@ -52,7 +52,7 @@ const hasDeniedProfile = session => session.body.reachability.rule === 'query' &
   && listManifests(session)[0]?.documents.some(entry => entry.outcome === 'denied' && entry.url === new URL('extra', session.oracle.seedIri).href);
 const isRanked = session => session.oracle.templateName === 'ranked' && session.body.reachability.rule === 'query' && session.key && !session.body.previous
   && listEvents(session, 'end')[0]?.status === 'complete' && listEvents(session, 'end')[0].rowCount > 3;
-const hasReused = session => String(session.index).endsWith('b') && listEvents(session, 'end')[0]?.counts.reused > 3;
+const hasReused = session => String(session.index).endsWith('b') && listManifests(session)[0]?.documents.some(entry => entry.reused && entry.outcome === 'read');
 
 for (const [isTarget, injections] of [[isRanked, INJECTIONS], [hasReused, REUSE_INJECTIONS], [isDenied, DENIAL_INJECTIONS],
   [hasDeniedProfile, [['P20', 'a required query ends without its extended profile', session => { session.body.required = 'ex:blockList'; }]]]]) {
