@@ -37,6 +37,19 @@ function subtractMultiset(left, right) {
   return left.filter(item => groups.get(item)?.pop() === undefined);
 }
 
+/** Returns the triples of `body`, with the property `nextPage` if it has one. */
+const parseDocument = (url, body) => Object.assign(new N3.Parser({ baseIRI: url }).parse(body), { nextPage: /# next: (.*)/.exec(body)?.[1] });
+
+/** Returns the `changed` URLs of `session`, and their redirect targets and later pages. */
+function listChangedUrls(session, entries, triplesByUrl) {
+  const urls = new Set(session.body.changed);
+  for (const url of urls) {
+    const successor = entries.get(url)?.location ?? triplesByUrl.get(url)?.nextPage;
+    if (successor) urls.add(new URL(successor, url).href);
+  }
+  return urls;
+}
+
 function evaluateQuery(query, triplesByUrl) {
   const lines = [];
   for (const [url, triples] of triplesByUrl) {
@@ -61,15 +74,21 @@ function computeClosure(seedIri, chains, usesProfiles, entries, triplesByUrl) {
   const urls = new Set();
   const visited = new Set();
   const reachDocument = url => { urls.add(url); return entries.get(url)?.outcome === 'redirected' ? reachDocument(entries.get(url).location) : url; };
+  /** Returns the final URLs of the document at `url` and of its later pages. */
+  function reachPages(url) {
+    const finalUrl = reachDocument(url);
+    const nextPage = triplesByUrl.get(finalUrl)?.nextPage;
+    return [finalUrl, ...(nextPage ? reachPages(new URL(nextPage, finalUrl).href) : [])];
+  }
   const listObjects = (url, subject, predicate) => (triplesByUrl.get(url) ?? []).filter(triple => triple.subject.value === subject && triple.predicate.value === predicate).map(triple => triple.object.value);
   function visitTerm(term, steps, linkingUrl) {
     const key = `${term} ${steps} ${linkingUrl}`;
     if (visited.has(key)) return;
     visited.add(key);
-    const ownUrl = reachDocument(stripFragment(term));
-    const profileUrls = usesProfiles ? listObjects(ownUrl, term, SEE_ALSO).map(iri => reachDocument(stripFragment(iri))) : [];
+    const ownUrls = reachPages(stripFragment(term));
+    const profileUrls = usesProfiles ? ownUrls.flatMap(url => listObjects(url, term, SEE_ALSO)).flatMap(iri => reachPages(stripFragment(iri))) : [];
     if (steps.length === 0) return;
-    for (const url of [linkingUrl, ownUrl, ...profileUrls]) {
+    for (const url of [linkingUrl, ...ownUrls, ...profileUrls]) {
       for (const object of listObjects(url, term, `urn:ex:${steps[0].replace('*', '')}`)) visitTerm(object, steps[0].endsWith('*') ? steps : steps.slice(1), url);
     }
   }
@@ -122,7 +141,7 @@ function checkCalls(session, report) {
   return { rows, terminal };
 }
 
-function checkEntries(session, manifest, end, responsesByUrl, report) {
+function checkEntries(session, manifest, end, responsesByUrl, changedUrls, report) {
   const { body, user } = session;
   const submittedAtMs = session.calls[0].startMs;
   const isCancelled = session.calls.some(call => call.kind === 'cancel' || (call.kind === 'replayProof' && !call.path.includes('?')));
@@ -145,7 +164,7 @@ function checkEntries(session, manifest, end, responsesByUrl, report) {
     if (entry.reused) {
       if (!matches.some(response => response.timeMs + 1000 * body.reuseSeconds + CLOCK_TOLERANCE_MS >= submittedAtMs)) report('R3', `${entry.url} was reused after reuseSeconds`);
       if (!matches.some(response => response.timeMs + CLOCK_TOLERANCE_MS >= Date.parse(entry.fetchedAt))) report('R3', `fetchedAt of the reused ${entry.url} is after its last arrival`);
-    } else if (body.changed?.includes(entry.url)) {
+    } else if (changedUrls.has(entry.url)) {
       if (!matches.some(response => response.isNoCache && response.timeMs + CLOCK_TOLERANCE_MS >= submittedAtMs)) report('R4', `the changed ${entry.url} had no new request with no-cache`);
     } else if (!matches.some(response => response.timeMs + getLifetimeMs(response) + CLOCK_TOLERANCE_MS >= submittedAtMs)) report('P56', `${entry.url} is stale by ${Math.round(submittedAtMs - matches.at(-1).timeMs)} ms`);
     if (entry.outcome === 'read' && !matches.some(response => response.timeMs + CLOCK_TOLERANCE_MS >= Date.parse(entry.fetchedAt))) report('P4', `fetchedAt of ${entry.url} is after its last arrival`);
@@ -172,12 +191,13 @@ function checkReuse(session, previous, entries, triplesByUrl, report) {
   const { body } = session;
   const submittedAtMs = session.calls[0].startMs;
   const requiredUrls = body.required ? computeRequiredUrls(session, entries, triplesByUrl) : new Set();
+  const changedUrls = listChangedUrls(session, entries, triplesByUrl);
   // A previous query that still ran may have been taken over since, and then lists other versions.
   const previousEntries = previous?.calls.find(call => call.json?.documents && call.endMs < submittedAtMs)?.json.documents;
   for (const entry of [...entries.values()].filter(candidate => candidate.reused)) {
     if (!session.mayReuse || !previous?.body.retainDocuments || !listEvents(session, 'accepted')[0].previousUsed) report('R1', `${entry.url} was reused without a usable previous query`);
     if (Date.parse(entry.fetchedAt) + 1000 * body.reuseSeconds + CLOCK_TOLERANCE_MS < submittedAtMs) report('R3', `fetchedAt of ${entry.url} is older than reuseSeconds`);
-    if (requiredUrls.has(entry.url) || body.changed?.includes(entry.url) || entry.reason === 'anonymous_copy') report('R4', `${entry.url} is required, changed or an anonymous copy, but was reused`);
+    if (requiredUrls.has(entry.url) || changedUrls.has(entry.url) || entry.reason === 'anonymous_copy') report('R4', `${entry.url} is required, changed or an anonymous copy, but was reused`);
     const original = previousEntries?.find(candidate => candidate.url === entry.url);
     const fields = ['outcome', 'sha256', 'access', 'location', 'httpStatus', ...(original?.fetchedAt ? ['fetchedAt'] : [])];
     if (previousEntries && fields.some(field => original?.[field] !== entry[field])) report('R2', `the reused ${JSON.stringify(entry)} was ${JSON.stringify(original)}`);
@@ -255,8 +275,8 @@ export function checkRecord(record) {
     if (!manifest) { report('P121', 'no manifest'); continue; }
     if (laterManifests.some(other => !isDeepStrictEqual(other, manifest))) report('P121', 'the manifests differ');
     const entries = new Map(manifest.documents.map(entry => [entry.url, entry]));
-    const triplesByUrl = new Map(manifest.documents.filter(entry => entry.outcome === 'read').map(entry => [entry.url, new N3.Parser({ baseIRI: entry.url }).parse(record.bodies[entry.sha256] ?? '')]));
-    checkEntries(session, manifest, terminal, responsesByUrl, report);
+    const triplesByUrl = new Map(manifest.documents.filter(entry => entry.outcome === 'read').map(entry => [entry.url, parseDocument(entry.url, record.bodies[entry.sha256] ?? '')]));
+    checkEntries(session, manifest, terminal, responsesByUrl, listChangedUrls(session, entries, triplesByUrl), report);
     checkReachability(session, manifest, entries, triplesByUrl, report);
     checkReuse(session, sessionsById.get(session.body.previous), entries, triplesByUrl, report);
     checkRows(session, rows, terminal, triplesByUrl, report);

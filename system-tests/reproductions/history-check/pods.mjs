@@ -14,14 +14,22 @@ function buildResponse({ seed, origins, issuer }, podIndex, name, user, nowMs) {
   const fixed = createRandom(seed, podIndex, name);
   const version = Math.floor((nowMs + fixed.nextInt(0, 9999)) / fixed.pickItem([1500, 3000, 6000, 1e13]));
   const random = createRandom(seed, podIndex, name, version);
-  const access = name === 'profile' || name === 'blocks' ? 'public' : fixed.pickItem(['public', 'public', 'public', 'private', 'personal']);
+  const access = name === 'profile' || name === 'blocks' || name.includes('+') ? 'public' : fixed.pickItem(['public', 'public', 'public', 'private', 'personal']);
   const cacheControl = access === 'public' ? fixed.pickItem([undefined, 'max-age=2', 'max-age=30']) : fixed.pickItem(['private', 'private, max-age=30']);
   if (access === 'private' && (user === null || createRandom(seed, podIndex, name, user).nextBoolean(0.4))) return { status: user ? 403 : 401 };
   // The cube makes the pods with low indexes popular.
   const pickPod = () => formatPodUrl(origins, random.nextBoolean(0.1) ? Math.floor(POD_COUNT * random.nextFloat() ** 3) : random.nextInt(0, POD_COUNT - 1));
   const repeatText = (min, max, createText) => Array.from({ length: random.nextInt(min, max) }, createText).join('\n');
   const stamp = `${podIndex}/${name}/${version}${access === 'public' ? '' : ` secret:${user}`}`;
-  const createDocument = body => ({ status: 200, cacheControl, body: PREFIXES + body });
+  // Each further page of a document has one more '+'. The body repeats the link, so that a manifest's hash identifies it.
+  const nextPage = createRandom(seed, podIndex, name, version, 'page').nextBoolean(0.15) && !name.startsWith('like') ? `${name}+` : undefined;
+  const createDocument = body => ({ status: 200, cacheControl, nextPage, body: `${PREFIXES}${body}${nextPage ? `\n# next: ${nextPage}` : ''}` });
+  if (name.includes('+')) {
+    const firstName = name.replaceAll('+', '');
+    if (firstName === 'blocks') return createDocument(`<blocks#it> ex:city "c${random.nextInt(0, 2)}" .`);
+    if (firstName.startsWith('post')) return createDocument(`<${firstName}#it> ex:tag "t${random.nextInt(0, 3)}" ; ex:like <${pickPod()}like0#it> .`);
+    return createDocument(`<profile#me> ex:post <post${random.nextInt(0, 7)}#it> ; ex:follows <${pickPod()}profile#me> .`);
+  }
   if (name === 'profile') {
     return createDocument(`<#me> ex:name "${stamp}" ; ex:city "c${random.nextInt(0, 2)}" ; ex:blockList <blocks#it> ; ex:address [ ex:zip ${random.nextInt(1, 4)} ] .
 ${repeatText(3, 7, () => `<#me> ex:follows <${pickPod()}profile#me> .`)}
@@ -52,14 +60,15 @@ function servePods(config) {
       const [, pod, name] = request.url.split('/');
       const token = request.headers.authorization?.split('.')[1];
       const user = token ? JSON.parse(Buffer.from(token, 'base64url')).webid : null;
-      const { status, body, cacheControl, location } = buildResponse(config, Number(pod.slice(1)), name, user, timeMs);
+      const { status, body, cacheControl, location, nextPage } = buildResponse(config, Number(pod.slice(1)), name, user, timeMs);
       const sha256 = body && createHash('sha256').update(body).digest('hex');
       if (body) bodies[sha256] = body;
       const entry = { timeMs, url: origin + request.url, user, status, sha256, cacheControl, location, isNoCache: request.headers['cache-control'] === 'no-cache' };
       responses.push(entry);
       setTimeout(() => {
         entry.sentAtMs = Date.now();
-        response.writeHead(status, { 'content-type': 'text/turtle', ...(cacheControl && { 'cache-control': cacheControl }), ...(location && { location }) }).end(body);
+        response.writeHead(status, { 'content-type': 'text/turtle', ...(cacheControl && { 'cache-control': cacheControl }), ...(location && { location }),
+          ...(nextPage && { link: `<${nextPage}>; rel="next"` }) }).end(body);
       }, delays.nextBoolean(0.1) ? delays.nextInt(800, 1800) : delays.nextInt(20, 400));
     });
     server.keepAliveTimeout = 600_000;
