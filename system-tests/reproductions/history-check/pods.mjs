@@ -2,11 +2,12 @@
 // A response is a function of the seed, the URL, the reader and the document's version, which changes every few seconds.
 import { createHash } from 'node:crypto';
 import { createServer } from 'node:http';
+import { createSecureServer } from 'node:http2';
 import { isMainThread, parentPort, workerData } from 'node:worker_threads';
 import { createRandom } from './random.mjs';
 
 export const POD_COUNT = 600;
-export const formatPodUrl = (origins, podIndex) => `${origins[podIndex % origins.length]}/p${podIndex}/`;
+export const formatPodUrl = (origins, podIndex) => `${origins[podIndex % origins.length].replace('*', `p${podIndex}`)}/p${podIndex}/`;
 const PREFIXES = '@prefix ex: <urn:ex:> . @prefix rdfs: <http://www.w3.org/2000/01/rdf-schema#> .\n';
 
 function buildResponse({ seed, origins, issuer }, podIndex, name, user, nowMs) {
@@ -55,7 +56,7 @@ function servePods(config) {
   const bodies = {};
   const delays = createRandom(config.seed, 'delays');
   for (const origin of config.origins) {
-    const server = createServer((request, response) => {
+    function handleRequest(request, response) {
       const timeMs = performance.timeOrigin + performance.now();
       const [, pod, name] = request.url.split('/');
       const token = request.headers.authorization?.split('.')[1];
@@ -63,14 +64,15 @@ function servePods(config) {
       const { status, body, cacheControl, location, nextPage } = buildResponse(config, Number(pod.slice(1)), name, user, timeMs);
       const sha256 = body && createHash('sha256').update(body).digest('hex');
       if (body) bodies[sha256] = body;
-      const entry = { timeMs, url: origin + request.url, user, status, sha256, cacheControl, location, isNoCache: request.headers['cache-control'] === 'no-cache' };
+      const entry = { timeMs, url: `${new URL(origin).protocol}//${request.authority ?? request.headers.host}${request.url}`, user, status, sha256, cacheControl, location, isNoCache: request.headers['cache-control'] === 'no-cache' };
       responses.push(entry);
       setTimeout(() => {
         entry.sentAtMs = Date.now();
         response.writeHead(status, { 'content-type': 'text/turtle', ...(cacheControl && { 'cache-control': cacheControl }), ...(location && { location }),
           ...(nextPage && { link: `<${nextPage}>; rel="next"` }) }).end(body);
       }, delays.nextBoolean(0.1) ? delays.nextInt(800, 1800) : delays.nextInt(20, 400));
-    });
+    }
+    const server = config.tls ? createSecureServer({ ...config.tls, maxSessionMemory: 1000 }, handleRequest).on('sessionError', () => {}) : createServer(handleRequest);
     server.keepAliveTimeout = 600_000;
     server.listen({ host: '127.0.0.1', port: Number(new URL(origin).port), backlog: 8192 });
   }

@@ -1,7 +1,8 @@
 // Runs a cluster under load and faults, writes the record and checks it. See README.md.
-import { spawnSync } from 'node:child_process';
+import { execFileSync, spawnSync } from 'node:child_process';
 import { once } from 'node:events';
-import { mkdirSync, copyFileSync, writeFileSync } from 'node:fs';
+import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from 'node:fs';
+import { resolve } from 'node:path';
 import { parseArgs } from 'node:util';
 import { Worker } from 'node:worker_threads';
 import * as h from '../harness.mjs';
@@ -10,7 +11,7 @@ import { createClients, PUBLIC_URL } from './clients.mjs';
 import { createFaults } from './faults.mjs';
 import { createRandom } from './random.mjs';
 
-const defaults = { seed: '1', nodes: '3', zones: '0', seconds: '120', rate: '4', faults: 'all', output: 'history' };
+const defaults = { seed: '1', nodes: '3', zones: '0', pods: 'http1', seconds: '120', rate: '4', faults: 'all', output: 'history' };
 const { values: options } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: 'string', default: value }])) });
 
 if (!process.env.IN_NETWORK_NAMESPACE) {
@@ -21,11 +22,17 @@ if (!process.env.IN_NETWORK_NAMESPACE) {
 await h.runScenario(async () => {
   const { seed, output: outputDirectory } = options;
   mkdirSync(outputDirectory, { recursive: true });
-  const origins = [1, 2, 3].map(h.getPodOrigin);
+  const hasSubdomains = options.pods !== 'http1';
+  const origins = [1, 2, 3].map(index => hasSubdomains ? `https://*.pods.localhost:${h.BASE_PORT + index}` : h.getPodOrigin(index));
+  const [keyFile, certificateFile] = ['key', 'certificate'].map(name => resolve(outputDirectory, `${name}.pem`));
+  execFileSync('openssl', ['req', '-x509', '-newkey', 'ec', '-pkeyopt', 'ec_paramgen_curve:P-256', '-nodes', '-keyout', keyFile, '-out', certificateFile,
+    '-subj', '/CN=pods', '-addext', 'subjectAltName=DNS:*.pods.localhost'], { stdio: 'ignore' });
+  const tls = hasSubdomains && { key: readFileSync(keyFile, 'utf8'), cert: readFileSync(certificateFile, 'utf8') };
+  const directOptions = options.pods === 'direct' ? origins.flatMap(origin => ['--direct-origin', origin]) : [];
   const issuer = await h.startIssuer();
-  const pods = new Worker(new URL('./pods.mjs', import.meta.url), { workerData: { seed, origins, issuer: h.ISSUER } });
+  const pods = new Worker(new URL('./pods.mjs', import.meta.url), { workerData: { seed, origins, tls, issuer: h.ISSUER } });
   const zoneOptions = options.zones === '0' ? [] : ['--zones', options.zones];
-  const cluster = await h.startCluster({ origins, nodeCount: Number(options.nodes), heap: '768m', hasIssuer: true, options: ['--allow-anonymous', '--public-url', PUBLIC_URL, '--retention', '15m', ...zoneOptions] });
+  const cluster = await h.startCluster({ origins, nodeCount: Number(options.nodes), heap: '768m', hasIssuer: true, options: ['--allow-anonymous', '--public-url', PUBLIC_URL, '--retention', '15m', '--pod-ca-file', certificateFile, ...zoneOptions, ...directOptions] });
   h.addCleanup(() => [...cluster.nodes, ...cluster.coordinators].forEach(member => copyFileSync(member.logFile, `${outputDirectory}/${member.id}.log`)));
   const random = createRandom(seed, 'faults');
   const faults = [];
