@@ -110,7 +110,9 @@ export function createClients({ seed, nodes, issuer, origins }) {
         if (Date.now() > deadlineMs) { session.gaveUp = call.kind; return call; }
       }
     }
-    const submitQuery = (kind, options, changes) => sendCall(kind, 'POST', '/v1/queries', { body: { ...body, podCredential, ...changes }, headers: key && { 'idempotency-key': key }, ...options });
+    // Half of the calls claim to be the first attempt, rightly or not.
+    const createKeyHeaders = () => key && { 'idempotency-key': key, ...(random.nextBoolean(0.5) && { 'ltq-first-attempt': 'true' }) };
+    const submitQuery = (kind, options, changes) => sendCall(kind, 'POST', '/v1/queries', { body: { ...body, podCredential, ...changes }, headers: createKeyHeaders(), ...options });
     const readResource = (kind, suffix, options) => sendCall(kind, 'GET', `/v1/queries/${session.id}${suffix}`, options);
     const countRows = call => call.events?.filter(event => event.type === 'row').length ?? 0;
     const followStream = offset => retryCall(async () => {

@@ -48,6 +48,7 @@ export function generateQuery(random, seedIri, templateName = random.pickItem(Ob
     ...(hasParameter && { parameters: { me: { type: 'uri', value: seedIri } } }),
     reachability: { rule, ...(rule === 'path' && { path }) },
     timeoutMs: 20_000,
+    ...(random.nextBoolean(0.05) && { priority: 'batch' }),
     ...(random.nextBoolean(0.7) && { retainDocuments: true }),
     ...(random.nextBoolean(0.25) && { required: 'ex:blockList' }),
     ...(random.nextBoolean(0.15) && { maxDocuments: random.nextInt(8, 40) }),

@@ -55,6 +55,9 @@ await h.runScenario(async () => {
   isStopped = true;
   await load;
   if (clusterViolations.length === 0) await clients.auditSessions();
+  const readStatus = async () => (await h.callApi(`${cluster.nodes[0].url}/v1/cluster`, { token: cluster.operatorToken })).json;
+  await h.waitUntil(async () => (await readStatus())?.nodes?.every(node => node.load?.runningQueryCount === 0), 30_000, 'no running query')
+    .catch(error => clusterViolations.push(`P165: ${error.message}`));
 
   const signatures = clients.users.flatMap(user => ['-e', user.token.split('.')[2]]);
   const filesWithTokens = spawnSync('grep', ['-rlF', ...signatures, cluster.dataDirectory], { encoding: 'utf8' }).stdout.split('\n').filter(Boolean);
