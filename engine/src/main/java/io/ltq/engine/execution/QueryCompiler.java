@@ -7,7 +7,6 @@ import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.engine.evaluation.syntax.Placeholders;
 import io.ltq.engine.evaluation.syntax.QueryShape;
-import io.ltq.engine.reachability.DocumentScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +86,7 @@ final class QueryCompiler {
         }
         QueryShape shape =
                 QueryShape.findShape(request.query(), Objects.requireNonNullElse(request.parameters(), Map.of()));
-        if (shape == null
-                || shape.placeholders().iris().stream().anyMatch(iri -> DocumentScope.findDocumentUrl(iri) == null)) {
+        if (shape == null) {
             return null;
         }
         List<String> seeds = null;
@@ -108,6 +106,6 @@ final class QueryCompiler {
                         .setReachability(rule)
                         .setRequired(request.required())
                         .build(),
-                shape.placeholders());
+                shape.createPlaceholders());
     }
 }

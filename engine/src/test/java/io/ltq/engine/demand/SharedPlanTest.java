@@ -37,6 +37,7 @@ class SharedPlanTest {
             Random random = new Random(new Random(seed).nextLong());
             String query = new RandomFeedQueries(random, seed % 4 == 0)
                     .generateQuery()
+                    .replaceAll(":value [01]", ":value 'text'")
                     .replaceAll(":value \\d", ":value ?value")
                     .replaceAll("( [<>] | != )\\d", "$1?value");
             sharedCount += compareCompilations(query, rule, new RandomPods(random, false)) ? 1 : 0;
@@ -54,7 +55,8 @@ class SharedPlanTest {
                 "SELECT * { <d0> :p* ?a . ?a <urn:ex:q> [ :r <d1> ] FILTER NOT EXISTS { <d0> :r ?a } }",
                 "SELECT * { <d0> :p ?a . ?unreached :q ?b . ?b :r ?c }",
                 "SELECT ?a # 'comment' 5 <x\n { <d0> :p ?a. OPTIONAL{?a a :Person}} ORDER BY ?a LIMIT 2 OFFSET 1",
-                "ASK{<d0>:p/:q<d1>}"
+                "ASK{<d0>:p/:q<d1>}",
+                "SELECT * { <d0> :p ?a . ?a :value 'text', \"text\" ; :q ?b . ?b :r ?c MINUS { ?a :value 'Größe # <' } }"
             })
     void sharesPlanOfQuery(String query) {
         RandomPods pods = new RandomPods(new Random(1), false);
@@ -67,7 +69,11 @@ class SharedPlanTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "?a :value 'Graz'",
+                "?a :value 'Graz'@de",
+                "?a :value 'Graz'^^:city",
+                "VALUES ?a { '''Graz''' }",
+                "?a :value \"it's\"",
+                "FILTER (?a != 'Graz')",
                 "?a :value 42",
                 "?a :value true",
                 "?a :q :carol",
@@ -109,6 +115,31 @@ class SharedPlanTest {
         assertThat(DemandFixture.listPaths(query)).containsExactly("bob", "b");
         assertThat(query.getRow(0).bindings()).containsEntry("post", RdfTerm.ofIri(ORIGIN + "post"));
         assertThat(query.getAccepted() + query.getExplanation()).doesNotContain("alice", ".invalid");
+    }
+
+    @Test
+    void followsLinksOfOwnStringParameter() {
+        Simulation simulation = new Simulation();
+        SimulatedWeb web = simulation.getWeb();
+        web.putTurtle("d0", "<d0> :follows <a>, <b> .");
+        web.putTurtle("a", "<a> :city 'Graz' ; :post <postA> .");
+        web.putTurtle("b", "<b> :city 'Linz' ; :post <postB> .");
+        web.setGenerator(path -> SimulatedWeb.createTurtle("<" + path + "> :text 'Hello' ."));
+        QueryRequest.Builder request = createRequest(
+                        "SELECT * { <d0> :follows ?a . ?a :city ?city ; :post ?post . ?post :text ?text }")
+                .setReachability(Reachability.ofRule(Reachability.Rule.DEMAND));
+        QueryHandle first =
+                simulation.runQuery(request.setParameters(Map.of("city", RdfTerm.ofLiteral("Graz", null, null))));
+        request.setParameters(Map.of("city", RdfTerm.ofLiteral("Linz", null, null)));
+
+        assertThat(simulation.getEngine().findPreparedQuery(request.build())).isNotNull();
+        QueryHandle second = simulation.runQuery(request);
+
+        assertThat(DemandFixture.listPaths(first)).containsExactlyInAnyOrder("d0", "a", "b", "postA");
+        assertThat(DemandFixture.listPaths(second)).containsExactlyInAnyOrder("d0", "a", "b", "postB");
+        assertThat(second.getAccepted() + second.getExplanation())
+                .contains("Linz")
+                .doesNotContain("Graz", ".invalid");
     }
 
     @Test
@@ -160,7 +191,7 @@ class SharedPlanTest {
         pods.installInto(separate.getWeb());
         QueryRequest.Builder request = createRequest(query).setReachability(Reachability.ofRule(rule));
         shared.getEngine()
-                .prepareQuery(createRequest(query.replace("<d", "<d99"))
+                .prepareQuery(createRequest(query.replace("<d", "<d99").replace("text", "other"))
                         .setReachability(Reachability.ofRule(rule))
                         .build());
         if (shared.getEngine().findPreparedQuery(request.build()) == null) {

@@ -9,11 +9,12 @@ import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
 
 /**
- * The IRIs for which the placeholders of a {@link QueryShape} stand in one query. Immutable.
+ * The IRIs and strings for which the placeholders of a {@link QueryShape} stand in one query. A placeholder is a term of
+ * the same kind. Immutable.
  *
- * @param iris by the index of their placeholder
+ * @param values by the index of their placeholder
  */
-public record Placeholders(List<String> iris) {
+public record Placeholders(List<String> values) {
     public static final Placeholders NONE = new Placeholders(List.of());
 
     static final int MAX_COUNT = 256;
@@ -38,11 +39,18 @@ public record Placeholders(List<String> iris) {
     }
 
     public static boolean isPlaceholder(Node node) {
-        return node.isURI() && node.getURI().startsWith(PREFIX);
+        return node.isURI()
+                ? node.getURI().startsWith(PREFIX)
+                : node.isLiteral() && node.getLiteralLexicalForm().startsWith(PREFIX);
     }
 
     public Node bindNode(Node node) {
-        return isPlaceholder(node) ? NodeFactory.createURI(bindText(node.getURI())) : node;
+        if (!isPlaceholder(node)) {
+            return node;
+        }
+        return node.isURI()
+                ? NodeFactory.createURI(bindText(node.getURI()))
+                : NodeFactory.createLiteralString(bindText(node.getLiteralLexicalForm()));
     }
 
     public TriplePath bindPattern(TriplePath pattern) {
@@ -53,7 +61,7 @@ public record Placeholders(List<String> iris) {
                 : new TriplePath(subject, pattern.getPath(), object);
     }
 
-    /** Returns {@code text} with each placeholder replaced by its IRI. */
+    /** Returns {@code text} with each placeholder replaced by its value. */
     public String bindText(String text) {
         int start = text.indexOf(PREFIX);
         if (start < 0) {
@@ -64,7 +72,7 @@ public record Placeholders(List<String> iris) {
         for (; start >= 0; start = text.indexOf(PREFIX, end)) {
             bound.append(text, end, start);
             end = start + PREFIX.length() + INDEX_DIGIT_COUNT;
-            bound.append(iris.get(HexFormat.fromHexDigits(text, end - INDEX_DIGIT_COUNT, end)));
+            bound.append(values.get(HexFormat.fromHexDigits(text, end - INDEX_DIGIT_COUNT, end)));
         }
         return bound.append(text, end, text.length()).toString();
     }
