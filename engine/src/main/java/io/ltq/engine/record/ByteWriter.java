@@ -51,11 +51,14 @@ final class ByteWriter {
         writeUnsigned((value << 1) ^ (value >> 63));
     }
 
-    /** Writes {@code value} in eight bytes, big-endian. */
-    void writeRawLong(long value) {
-        buffer = ByteArrays.grow(buffer, size + Long.BYTES, size);
-        BIG_ENDIAN_LONGS.set(buffer, size, value);
-        size += Long.BYTES;
+    /** Writes each value in eight bytes, big-endian. */
+    void writeRawLongs(long first, long second, long third, long fourth) {
+        buffer = ByteArrays.grow(buffer, size + 4 * Long.BYTES, size);
+        BIG_ENDIAN_LONGS.set(buffer, size, first);
+        BIG_ENDIAN_LONGS.set(buffer, size + Long.BYTES, second);
+        BIG_ENDIAN_LONGS.set(buffer, size + 2 * Long.BYTES, third);
+        BIG_ENDIAN_LONGS.set(buffer, size + 3 * Long.BYTES, fourth);
+        size += 4 * Long.BYTES;
     }
 
     void writeRawBytes(byte[] bytes, int offset, int length) {

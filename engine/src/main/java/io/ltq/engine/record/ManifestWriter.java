@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.api.Outcome;
 import io.ltq.engine.rdf.TermDictionary;
 import io.ltq.engine.traversal.graph.Document;
+import io.ltq.engine.traversal.graph.DocumentOutcome;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 
@@ -41,6 +42,7 @@ public final class ManifestWriter {
     private final BaseUrlWindow baseUrls;
     private final ByteWriter output = new ByteWriter();
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
+    private final DocumentOutcome.ReadMapper<ByteWriter> readWriter = outcomeCodec.createReadWriter(output);
     private int nextIndex;
     private int previousUrlTerm = NONE;
     private int previousSupplierIndex = NO_SUPPLIER;
@@ -62,7 +64,7 @@ public final class ManifestWriter {
             if (nextIndex % PREFETCH_COUNT == 0) {
                 prefetchEntries();
             }
-            writeEntry(documents.getDocument(nextIndex++));
+            writeEntry(nextIndex++);
         }
         return nextIndex < documents.getSize();
     }
@@ -79,21 +81,32 @@ public final class ManifestWriter {
         }
     }
 
-    private void writeEntry(Document document) {
-        Document supplier = document.getSupplier();
-        int supplierIndex = supplier == null ? NO_SUPPLIER : supplier.getIndex();
+    /** No view of a document leaves this method, so none is allocated. */
+    private void writeEntry(int index) {
+        Document document = documents.getDocument(index);
+        int supplierIndex = document.getSupplierIndex();
         int urlTerm = document.getUrlTerm();
         long header = ((long) (supplierIndex - previousSupplierIndex) << FLAG_BITS)
                 | (document.isSupplier() ? IS_SUPPLIER : 0);
-        writeHeaderAndUrl(header, urlTerm, supplier == null ? NONE : supplier.getUrlTerm());
-        if (documents.isSpeculative(document.getIndex())) {
+        writeHeaderAndUrl(
+                header,
+                urlTerm,
+                supplierIndex == NO_SUPPLIER
+                        ? NONE
+                        : documents.getDocument(supplierIndex).getUrlTerm());
+        if (documents.isSpeculative(index)) {
             output.writeUnsigned(OutcomeCodec.SPECULATIVE);
         }
         if (!reusedEntries.isEmpty() && reusedEntries.containsKey(urlTerm)) {
             output.writeUnsigned(OutcomeCodec.REUSED);
             outcomeCodec.writeFetchTime(reusedEntries.get(urlTerm), output);
         }
-        outcomeCodec.writeOutcome(requireNonNull(document.getOutcome()), output);
+        if (document.isRead()) {
+            document.mapRead(readWriter);
+        } else {
+            outcomeCodec.writeOutcome(
+                    requireNonNull(documents.getDocument(index).getOutcome()), output);
+        }
         previousUrlTerm = urlTerm;
         previousSupplierIndex = supplierIndex;
     }

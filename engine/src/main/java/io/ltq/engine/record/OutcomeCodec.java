@@ -51,19 +51,29 @@ final class OutcomeCodec {
 
     void writeOutcome(DocumentOutcome outcome, ByteWriter output) {
         if (outcome instanceof DocumentOutcome.Read read) {
-            int accessTag = read.access() == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED;
-            output.writeUnsigned(read.isAnonymousCopy() ? READ_ANONYMOUS_COPY : accessTag);
-            writeFetchTime(read.fetchedAtMillis(), output);
-            output.writeRawLong(read.hash0());
-            output.writeRawLong(read.hash1());
-            output.writeRawLong(read.hash2());
-            output.writeRawLong(read.hash3());
+            writeReadStart(read.access(), read.fetchedAtMillis(), read.isAnonymousCopy(), output);
+            output.writeRawLongs(read.hash0(), read.hash1(), read.hash2(), read.hash3());
         } else if (outcome instanceof DocumentOutcome.Redirected redirect) {
             output.writeUnsigned(REDIRECTED);
             output.writeString(redirect.location());
         } else {
             writeUnread((DocumentOutcome.Unread) outcome, output);
         }
+    }
+
+    /** Returns a mapper that writes as {@link #writeOutcome} does. */
+    DocumentOutcome.ReadMapper<ByteWriter> createReadWriter(ByteWriter output) {
+        return (hash0, hash1, hash2, hash3, access, fetchedAtMillis, isAnonymousCopy) -> {
+            writeReadStart(access, fetchedAtMillis, isAnonymousCopy, output);
+            output.writeRawLongs(hash0, hash1, hash2, hash3);
+            return output;
+        };
+    }
+
+    private void writeReadStart(Access access, long fetchedAtMillis, boolean isAnonymousCopy, ByteWriter output) {
+        int accessTag = access == Access.ANONYMOUS ? READ_ANONYMOUS : READ_CREDENTIALED;
+        output.writeUnsigned(isAnonymousCopy ? READ_ANONYMOUS_COPY : accessTag);
+        writeFetchTime(fetchedAtMillis, output);
     }
 
     void writeFetchTime(long fetchedAtMillis, ByteWriter output) {

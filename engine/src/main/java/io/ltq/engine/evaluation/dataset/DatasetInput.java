@@ -134,7 +134,8 @@ public final class DatasetInput {
         if (needsUrls) {
             urlOfDocument.setValue(documentIndex, url);
         }
-        for (DocumentTable target : documentTables) {
+        for (int index = 0; index < documentTables.size(); index++) {
+            DocumentTable target = documentTables.get(index);
             if (target.includesUrl().test(url)) {
                 row[SUPPORT_SLOT] = SupportGraph.ofDocument(documentIndex);
                 for (int slot : target.slots()) {

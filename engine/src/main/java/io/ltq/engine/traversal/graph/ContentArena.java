@@ -12,6 +12,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the outcomes and triples of one query's documents without an object per document. A read document is an entry
@@ -44,12 +45,13 @@ final class ContentArena {
     }
 
     DocumentOutcome loadOutcome(int contentId, int triplesStart) {
-        if (contentId < 0) {
-            return unreadOutcomes.get(~contentId);
-        }
+        return contentId < 0 ? unreadOutcomes.get(~contentId) : mapRead(contentId, triplesStart, Read::new);
+    }
+
+    <T extends @Nullable Object> T mapRead(int contentId, int triplesStart, DocumentOutcome.ReadMapper<T> mapper) {
         int[] content = chunks[contentId];
         int offset = triplesStart - OUTCOME_LENGTH;
-        return new Read(
+        return mapper.mapRead(
                 readLong(content, offset),
                 readLong(content, offset + 2),
                 readLong(content, offset + 4),

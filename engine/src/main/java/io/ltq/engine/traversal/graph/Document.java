@@ -89,6 +89,11 @@ public final class Document {
         return isSettled() ? contents.loadOutcome(getField(CONTENT_ID), getTriplesStart()) : null;
     }
 
+    /** Passes the outcome to {@code mapper}. Requires {@link #isRead}. */
+    public <T extends @Nullable Object> T mapRead(DocumentOutcome.ReadMapper<T> mapper) {
+        return contents.mapRead(getField(CONTENT_ID), getTriplesStart(), mapper);
+    }
+
     /** Returns the content id in the high half, and the start of the triples in the low half. */
     long getContentAddress() {
         return ((long) getField(CONTENT_ID) << Integer.SIZE) | getTriplesStart();

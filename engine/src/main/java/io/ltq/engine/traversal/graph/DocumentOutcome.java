@@ -63,6 +63,19 @@ public sealed interface DocumentOutcome {
         }
     }
 
+    /** Receives the components of a {@link Read}, which saves creating one. */
+    @FunctionalInterface
+    interface ReadMapper<T extends @Nullable Object> {
+        T mapRead(
+                long hash0,
+                long hash1,
+                long hash2,
+                long hash3,
+                Access access,
+                long fetchedAtMillis,
+                boolean isAnonymousCopy);
+    }
+
     /** A URL for which the document at {@code location} stands. */
     record Redirected(String location) implements DocumentOutcome {
         @Override

@@ -167,6 +167,7 @@ final class PathLinkExtractor implements LinkExtractor {
 
     @Override
     public Optional<UnfollowedLink> findUnfollowedLink() {
+        BitSet unexpandedSymbols = new BitSet();
         BitSet visitedTerms = new BitSet();
         Arrays.stream(visitedTermsByState).forEach(visitedTerms::or);
         for (int index = 0; index < documents.getSize() && !hasWork(); index++) {
@@ -174,17 +175,27 @@ final class PathLinkExtractor implements LinkExtractor {
             if (document.isDeferred() || !document.hasTriples()) {
                 continue;
             }
+            int urlTerm = document.getUrlTerm();
             int[] triples = document.getContent();
-            for (int offset = document.getTriplesStart(); offset < document.getTriplesEnd(); offset += 3) {
-                if (visitedTerms.get(triples[offset])
-                        && isUnexpandedStep(document, triples[offset], triples[offset + 1])
+            int subject = NONE;
+            int end = document.getTriplesEnd();
+            for (int offset = document.getTriplesStart(); offset < end; offset += 3) {
+                if (triples[offset] != subject) {
+                    subject = triples[offset];
+                    unexpandedSymbols.clear();
+                    if (visitedTerms.get(subject)) {
+                        collectUnexpandedSymbols(index, subject, unexpandedSymbols);
+                    }
+                }
+                if (!unexpandedSymbols.isEmpty()
+                        && unexpandedSymbols.get(edgeIndex.toForwardSymbol(triples[offset + 1]))
                         && documents.isUnreached(triples[offset + 2])) {
                     return Optional.of(new UnfollowedLink(
                             Triple.create(
                                     dictionary.decodeNode(triples[offset]),
                                     dictionary.decodeNode(triples[offset + 1]),
                                     dictionary.decodeNode(triples[offset + 2])),
-                            dictionary.decodeNode(document.getUrlTerm()).getURI()));
+                            dictionary.decodeNode(urlTerm).getURI()));
                 }
             }
         }
@@ -238,18 +249,14 @@ final class PathLinkExtractor implements LinkExtractor {
                 + (long) EXPANSION_BYTES * expansions.size();
     }
 
-    /** Returns whether the walk takes {@code predicate} from {@code subject}, but has not looked for it in {@code document}. */
-    private boolean isUnexpandedStep(Document document, int subject, int predicate) {
-        int symbol = edgeIndex.toForwardSymbol(predicate);
+    /** Adds the symbols that the walk takes from {@code subject}, but has not looked for in the document. */
+    private void collectUnexpandedSymbols(int documentIndex, int subject, BitSet symbols) {
         for (int state = 0; state < visitedTermsByState.length; state++) {
             if (visitedTermsByState[state].get(subject)
-                    && !expansionKeys.contains(toExpansionKey(document, subject, state))
-                    && automaton.getTransitions(state).stream()
-                            .anyMatch(transition -> transition.symbols().get(symbol))) {
-                return true;
+                    && !expansionKeys.contains(toExpansionKey(documentIndex, subject, state))) {
+                automaton.getTransitions(state).forEach(transition -> symbols.or(transition.symbols()));
             }
         }
-        return false;
     }
 
     /** Returns false for a redirect's target, an extended profile and a later page. */
@@ -388,12 +395,13 @@ final class PathLinkExtractor implements LinkExtractor {
     /** Returns whether {@code visit} follows the profile links of {@code document}. Transitive ones can form cycles. */
     private boolean claimProfileLinks(int visit, Document document) {
         return automaton.hasTransitiveProfiles()
-                ? profileExpansionKeys.add(toExpansionKey(document, visits.getTerm(visit), visits.getState(visit)))
+                ? profileExpansionKeys.add(
+                        toExpansionKey(document.getIndex(), visits.getTerm(visit), visits.getState(visit)))
                 : !visits.isInProfile(visit);
     }
 
-    private static long toExpansionKey(Document document, int term, int state) {
-        return ((((long) document.getIndex() << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
+    private static long toExpansionKey(int documentIndex, int term, int state) {
+        return ((((long) documentIndex << EdgeIndex.TERM_BITS) | term) << STATE_BITS) | state;
     }
 
     private void addProfileExpansion(int visit, Document document) {
@@ -406,7 +414,7 @@ final class PathLinkExtractor implements LinkExtractor {
 
     private void addExpansion(int visit, Document document, int term, int state) {
         int position = edgeIndex.findFirstEdge(document, term);
-        if (position >= 0 && expansionKeys.add(toExpansionKey(document, term, state))) {
+        if (position >= 0 && expansionKeys.add(toExpansionKey(document.getIndex(), term, state))) {
             expansions.add(new Expansion(visit, document, state, position));
         }
     }
