@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.spi.FetchResult;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AcceptQueueTest extends LoopbackFixture {
     @Test
@@ -36,10 +39,32 @@ class AcceptQueueTest extends LoopbackFixture {
         }
     }
 
-    /** The relay never closes an idle connection, and the pool's last one expires only after 30 s. */
-    @Test
-    void closesIdleConnectionsThatKeepAnotherClientInTheAcceptQueue() throws Exception {
-        int maxConnectionCount = 4;
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60})
+    void keepsIdleConnectionsToServerThatAcceptsOthers(int podCount) throws Exception {
+        List<Call> openCalls = new ArrayList<>();
+        String origin = startTrustedTlsServer(Protocol.HTTP_1, call -> {
+            openCalls.add(call);
+            if (openCalls.size() == podCount) {
+                openCalls.forEach(Call::sendTurtle);
+                openCalls.clear();
+            }
+        });
+        config = new FetchConfig(0, 1000, 1000, Duration.ZERO, Duration.ZERO, config.extraCaCertificates());
+        List<String> urls = createUrls(podCount, index -> origin + "/pod" + index + "/doc");
+        assertThat(fetchDocuments(urls, null)).hasOnlyElementsOfType(FetchResult.Fetched.class);
+
+        Thread.sleep(NANOSECONDS.toMillis(2 * FetchTimes.HTTP1_IDLE_TIMEOUT_NANOS));
+
+        assertThat(servers.get(0).calls)
+                .hasSize(podCount)
+                .allMatch(call -> call.getConnection().isActive());
+    }
+
+    /** The relay never closes an idle connection, and the other client gives up before the 30 s after which the pool closes any. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 60})
+    void closesIdleConnectionsThatKeepAnotherClientInTheAcceptQueue(int maxConnectionCount) throws Exception {
         List<Call> calls = new ArrayList<>();
         TestServer server = startServer(Protocol.HTTP_1, call -> {
             synchronized (calls) {
@@ -54,7 +79,11 @@ class AcceptQueueTest extends LoopbackFixture {
         try (PausingRelay relay = new PausingRelay(server.getPort(), maxConnectionCount)) {
             setPodOrigins(List.of(relay.getOrigin()));
             assertThat(fetchDocuments(
-                            createUrls(maxConnectionCount, index -> relay.getOrigin() + "/pod/" + index), null))
+                            createUrls(
+                                    maxConnectionCount,
+                                    index -> relay.getOrigin() + "/pod" + (maxConnectionCount > 10 ? index : 0) + "/"
+                                            + index),
+                            null))
                     .hasOnlyElementsOfType(FetchResult.Fetched.class);
 
             HttpRequest request = HttpRequest.newBuilder(URI.create(relay.getOrigin() + "/other/doc"))

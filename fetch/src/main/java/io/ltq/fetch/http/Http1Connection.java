@@ -10,6 +10,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.ProtocolException;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
     private static final byte[] METHOD = "GET ".getBytes(US_ASCII);
     private static final byte[] GRANT_METHOD = "POST ".getBytes(US_ASCII);
 
+    final SocketAddress address;
     private final byte[] commonHead;
     private final Http1Parser parser;
     private final Http1Evidence evidence;
@@ -29,6 +31,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     Http1Connection(OriginPool pool, Channel channel) {
         super(pool, channel);
+        address = channel.remoteAddress();
         commonHead = pool.http1CommonHead;
         evidence = new Http1Evidence(this, client.clock.updateTime());
         parser = new Http1Parser(client.parserBuffers, this);

@@ -33,6 +33,9 @@ final class Http1Evidence extends ConnectionEvidence {
     void recordAnswer(SentRequest request, long nowNanos) {
         origin.recordRoundTrip(request.sentNanos, nowNanos);
         origin.newestAnsweredConnectionNanos = Math.max(origin.newestAnsweredConnectionNanos, establishedNanos);
+        if (!answered && !connection.pool.origin.secure()) {
+            connection.pool.idleKeeper.recordAccept((Http1Connection) connection, nowNanos);
+        }
         recordAccept(nowNanos);
         removeAcceptProbeEntry();
         origin.acceptQueue.recordResponse(request.sentNanos);

@@ -1,7 +1,5 @@
 package io.ltq.fetch.http;
 
-import static io.ltq.fetch.FetchTimes.HTTP1_IDLE_TIMEOUT_NANOS;
-
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
@@ -30,6 +28,7 @@ final class OriginPool {
     final ExchangeQueue queue = new ExchangeQueue();
     final ConnectionOpener opener;
     final AcceptProbe acceptProbe;
+    final IdleConnectionKeeper idleKeeper = new IdleConnectionKeeper(this);
     final ServerLimits limits;
     /** Whether this is the origin's pool for the requests that it refuses over HTTP/2. */
     final boolean http1Only;
@@ -215,19 +214,24 @@ final class OriginPool {
         }
     }
 
-    /**
-     * Closes the expired HTTP/1.1 connections except the last. Each may hold one of the server's workers, for which another pool
-     * or node waits. Returns whether several connections remain.
-     */
+    /** Closes the HTTP/1.1 connections that {@link #idleKeeper} gives up. Returns whether it may give up another. */
     boolean closeExpiredConnections(long nowNanos) {
-        while (establishedCount > 1
-                && hasIdleConnections()
+        while (hasIdleConnections()
                 && !needsIdleConnections()
                 && available.getFirst() instanceof Http1Connection oldest
-                && nowNanos - oldest.idleSinceNanos >= HTTP1_IDLE_TIMEOUT_NANOS) {
+                && idleKeeper.reviewConnection(oldest, available.size(), nowNanos)) {
             oldest.closeConnection(Failure.CLOSED_BY_CLIENT);
         }
-        return establishedCount > 1;
+        boolean needsReview = !multiplexed
+                && (establishedCount > 1
+                        || (establishedCount == 1
+                                && (available.isEmpty()
+                                        || (available.getFirst() instanceof Http1Connection last
+                                                && idleKeeper.isNewest(last)))));
+        if (!needsReview) {
+            idleKeeper.cancelProbe();
+        }
+        return needsReview;
     }
 
     /** Returns whether an HTTP/1.1 connection has no request. */
@@ -243,6 +247,7 @@ final class OriginPool {
         available.remove(connection.availableNode);
         if (--establishedCount == 0) {
             acceptProbe.cancelProbe();
+            idleKeeper.cancelProbe();
         }
         client.removeConnection(connection);
         requestDispatch();
@@ -275,6 +280,9 @@ final class OriginPool {
         establishedCount++;
         updateConnection(connection, true, true);
         client.addConnection(connection);
+        if (connection instanceof Http1Connection http1 && origin.secure() && !connection.isClosed()) {
+            idleKeeper.recordAccept(http1, client.clock.getNanos());
+        }
         if (multiplexed && !servesSeveralHosts() && !connection.isClosed()) {
             client.sharing.offerConnection(rules, connection.channel);
         }

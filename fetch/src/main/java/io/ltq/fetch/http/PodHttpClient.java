@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -78,8 +79,11 @@ public final class PodHttpClient implements AutoCloseable {
     /** The connections that may have requests whose arrival is unconfirmed. */
     private final Set<Http2Connection> monitoredConnections = new LinkedHashSet<>();
 
-    /** The HTTP/1.1 pools that may have several connections. */
-    private final Set<OriginPool> expandedPools = new LinkedHashSet<>();
+    /** The HTTP/1.1 pools whose {@link IdleConnectionKeeper} may give up a connection. */
+    private final Set<OriginPool> expiringPools = new LinkedHashSet<>();
+
+    /** The HTTP/1.1 connection that each server accepted last, unless it has had a free worker since. */
+    final Map<SocketAddress, Connection> newestByAddress = new HashMap<>();
 
     private final ConnectionList idleConnections = new ConnectionList();
     private final ArrayDeque<Channel> unflushedChannels = new ArrayDeque<>();
@@ -270,8 +274,8 @@ public final class PodHttpClient implements AutoCloseable {
 
     void addConnection(Connection connection) {
         connections.add(connection);
-        if (connection instanceof Http1Connection && connection.pool.getEstablishedCount() > 1) {
-            expandedPools.add(connection.pool);
+        if (connection instanceof Http1Connection) {
+            expiringPools.add(connection.pool);
         }
         counters.addCount(FetchCounter.CONNECTIONS_OPENED, 1);
         if (closed) {
@@ -281,6 +285,9 @@ public final class PodHttpClient implements AutoCloseable {
 
     void removeConnection(Connection connection) {
         connections.remove(connection);
+        if (connection instanceof Http1Connection http1) {
+            newestByAddress.remove(http1.address);
+        }
         idleConnections.remove(connection.idleNode);
         resources.releaseConnection();
     }
@@ -347,7 +354,7 @@ public final class PodHttpClient implements AutoCloseable {
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
             sharing.removeExpiredEntries(clock.getNanos());
             backlogMonitor.reviewPools(clock.getNanos());
-            expandedPools.removeIf(pool -> !pool.closeExpiredConnections(clock.getNanos()));
+            expiringPools.removeIf(pool -> !pool.closeExpiredConnections(clock.getNanos()));
         }
     }
 
