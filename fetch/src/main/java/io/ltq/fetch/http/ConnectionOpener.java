@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class ConnectionOpener {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionOpener.class);
 
+    /** An attempt has counted this many steps once TCP has connected. */
+    private static final int TLS_STEP_NUMBER = 2;
+
     private final OriginPool pool;
     private final PodHttpClient client;
     private final OriginEvidence evidence;
@@ -227,7 +230,9 @@ final class ConnectionOpener {
         private void handleError(Throwable error, long nowNanos) {
             LOG.debug("Cannot connect to {}: {}", pool.rules.origin(), error.toString());
             client.resources.connectionHistory.recordFailure(pool.rules, error);
-            if (pool.tryStopSharing()) {
+            // A host's own connection would reach the same process, which has accepted this one and hangs.
+            boolean serverHangs = error instanceof TimeoutException && stepCount >= TLS_STEP_NUMBER;
+            if (!serverHangs && pool.tryStopSharing()) {
                 return;
             }
             if (error instanceof TimeoutException) {

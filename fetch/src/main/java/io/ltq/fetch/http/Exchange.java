@@ -87,6 +87,9 @@ public interface Exchange {
      */
     boolean reviewWait(long silenceNanos);
 
+    /** Reports, before the write, that the server's process has reacted to nothing for {@code silenceNanos}. Returns false if that has ended the exchange. */
+    boolean reviewServerSilence(long silenceNanos);
+
     /** Reports that the last {@code delayNanos} went into waiting for a connection, a body buffer or a former owner. */
     void onPoolDelay(long delayNanos);
 

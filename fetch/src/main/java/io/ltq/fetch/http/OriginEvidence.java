@@ -1,6 +1,7 @@
 package io.ltq.fetch.http;
 
 import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
 import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
@@ -8,6 +9,9 @@ import io.ltq.fetch.http.congestion.CongestionDetector;
 
 /** What all connections of one pool have shown. A reaction is due from it while the pool tries to connect. */
 final class OriginEvidence extends Evidence {
+    /** Slow documents among prompt ones make shorter runs of late responses. */
+    private static final int MIN_QUEUED_RESPONSE_COUNT = 4;
+
     final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
 
     /** When the newest HTTP/1.1 connection that has had a response was established. */
@@ -19,6 +23,8 @@ final class OriginEvidence extends Evidence {
     private final CongestionDetector loopCongestion;
     private long respondingUntilNanos;
     private long congestedUntilNanos;
+    private long latestAnsweredSentNanos;
+    private int consecutiveLateCount;
 
     OriginEvidence(CongestionDetector loopCongestion) {
         this.loopCongestion = loopCongestion;
@@ -26,7 +32,20 @@ final class OriginEvidence extends Evidence {
 
     void recordResponse(long sentNanos, long nowNanos) {
         respondingUntilNanos = nowNanos + SILENCE_NANOS;
+        latestAnsweredSentNanos = Math.max(latestAnsweredSentNanos, sentNanos);
+        consecutiveLateCount =
+                nowNanos - sentNanos < LATE_NANOS ? 0 : Math.min(consecutiveLateCount + 1, MIN_QUEUED_RESPONSE_COUNT);
         loopCongestion.recordResponse(sentNanos, nowNanos);
+    }
+
+    /**
+     * Returns whether a request from {@code sentNanos} may be in the server's queue: the server keeps answering late, and has
+     * answered no request that was sent a second after it. See journal/failing-providers.md.
+     */
+    boolean mayBeQueued(long sentNanos, long nowNanos) {
+        return consecutiveLateCount == MIN_QUEUED_RESPONSE_COUNT
+                && hasResponseWithin(LATE_NANOS, nowNanos)
+                && latestAnsweredSentNanos < sentNanos + LATE_NANOS;
     }
 
     boolean isResponding(long nowNanos) {

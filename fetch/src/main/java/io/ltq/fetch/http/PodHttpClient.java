@@ -57,6 +57,7 @@ public final class PodHttpClient implements AutoCloseable {
     final BacklogMonitor backlogMonitor = new BacklogMonitor(this);
     final LargeTransfers largeTransfers = new LargeTransfers(this);
     final ConnectionSharing sharing = new ConnectionSharing(this);
+    final SilentServers silentServers = new SilentServers(this);
     final ParserBuffers parserBuffers = new ParserBuffers();
     private final Runnable workListener;
 
@@ -128,6 +129,13 @@ public final class PodHttpClient implements AutoCloseable {
 
     /** Sends {@code exchange} over the connections of {@code server}, or if that is null over those of its own host. */
     void submitToServer(Exchange exchange, @Nullable SharedServer server) {
+        if (!silentServers.tryHoldExchange(exchange, server)) {
+            submitWithoutSilenceCheck(exchange, server);
+        }
+    }
+
+    /** As {@link #submitToServer}, whatever {@link SilentServers} knows. */
+    void submitWithoutSilenceCheck(Exchange exchange, @Nullable SharedServer server) {
         Endpoint endpoint = exchange.followsFormerOwner() ? Endpoint.of(exchange, server) : null;
         if (endpoint != null && (heldExchanges.containsKey(endpoint) || !hasRecentResponse(endpoint))) {
             heldExchanges
@@ -140,9 +148,13 @@ public final class PodHttpClient implements AutoCloseable {
 
     /** A former owner's last write precedes such a response, because its successor's permits follow that write by longer. */
     boolean hasRecentResponse(Endpoint endpoint) {
-        OriginPool pool =
-                endpoint.server() == null ? pools.get(endpoint.rules()) : poolsByServer.get(endpoint.server());
+        OriginPool pool = findPool(endpoint);
         return pool != null && pool.evidence.hasResponseWithin(SendAuthority.FORWARDING_BOUND_NANOS, clock.getNanos());
+    }
+
+    @Nullable
+    OriginPool findPool(Endpoint endpoint) {
+        return endpoint.server() == null ? pools.get(endpoint.rules()) : poolsByServer.get(endpoint.server());
     }
 
     void addToPool(Exchange exchange, @Nullable SharedServer server) {
@@ -222,6 +234,7 @@ public final class PodHttpClient implements AutoCloseable {
         List.copyOf(connections).forEach(connection -> connection.closeConnection(Failure.AUTHORITY_LOST));
         unreadRequests.values().forEach(requests -> requests.probe.cancelProbe());
         heldExchanges.values().forEach(HeldExchanges::cancelProbe);
+        silentServers.cancelProbes();
         connector.close();
     }
 
@@ -352,6 +365,7 @@ public final class PodHttpClient implements AutoCloseable {
                 }
             }
             largeTransfers.deferredRetries.reviewRetries(clock.getNanos());
+            silentServers.reviewServers(clock.getNanos());
             sharing.removeExpiredEntries(clock.getNanos());
             backlogMonitor.reviewPools(clock.getNanos());
             expiringPools.removeIf(pool -> !pool.closeExpiredConnections(clock.getNanos()));

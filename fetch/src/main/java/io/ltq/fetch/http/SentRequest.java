@@ -62,6 +62,9 @@ abstract class SentRequest implements Exchange.Handle {
         if (overdueNanos < 0 || isBlocked()) {
             return false;
         }
+        if (overdueNanos < GRACE_NANOS && !hasHead() && connection.pool.evidence.mayBeQueued(sentNanos, nowNanos)) {
+            return false;
+        }
         ConnectionEvidence evidence = connection.getEvidence();
         if (!isConfirmed()) {
             evidence.seekConfirmation(this, nowNanos);

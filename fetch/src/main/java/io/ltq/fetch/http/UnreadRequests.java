@@ -72,6 +72,7 @@ final class UnreadRequests {
             return;
         }
         long silenceNanos = probe.measureSilenceNanos();
+        client.silentServers.recordSilence(endpoint, silenceNanos);
         entries.forEach(entry -> entry.request().exchange.onUnread(silenceNanos));
     }
 }

@@ -143,6 +143,14 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public boolean reviewServerSilence(long silenceNanos) {
+        if (isAuthorized()) {
+            handlers.stragglers().skipForServerSilence(request, silenceNanos);
+        }
+        return reviewWait(0);
+    }
+
+    @Override
     public void onPoolDelay(long delayNanos) {
         handlers.stragglers().recordPoolDelay(this, Math.min(delayNanos, getWaitNanos()));
     }

@@ -126,6 +126,15 @@ final class StragglerMonitor {
                 });
     }
 
+    /** Skips the waiters that would time out at a silent server. A whole query or a sign-in can depend on an urgent one, which waits. */
+    void skipForServerSilence(PodRequest request, long silenceNanos) {
+        if (request.hasWaiters() && !request.isForIssuer()) {
+            request.removeWaiters(
+                    waiter -> !waiter.isUrgent() && waiter.getTimeoutNanos() <= silenceNanos,
+                    waiter -> outcomes.skipWaiter(waiter, Reason.POD_UNAVAILABLE));
+        }
+    }
+
     /**
      * Keeps the last {@code delayNanos} off the deadlines of the queries of {@code exchange}. It waited for a connection or,
      * once answered, for a body buffer.

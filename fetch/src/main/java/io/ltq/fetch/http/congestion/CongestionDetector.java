@@ -12,11 +12,18 @@ public final class CongestionDetector {
 
     private int consecutiveLateCount;
     private long lastResponseNanos;
+    private long respondingSinceNanos;
 
     public void recordResponse(long sentNanos, long nowNanos) {
         boolean late = nowNanos - sentNanos >= LATE_NANOS;
         consecutiveLateCount = late ? Math.min(consecutiveLateCount + 1, MIN_LATE_RESPONSE_COUNT) : 0;
+        respondingSinceNanos = nowNanos - lastResponseNanos < LATE_NANOS ? respondingSinceNanos : nowNanos;
         lastResponseNanos = nowNanos;
+    }
+
+    /** Returns for how long responses have been arriving without a gap of a second. */
+    public long getRespondingNanos(long nowNanos) {
+        return nowNanos - lastResponseNanos < LATE_NANOS ? lastResponseNanos - respondingSinceNanos : 0;
     }
 
     public boolean isCongested(long nowNanos) {
