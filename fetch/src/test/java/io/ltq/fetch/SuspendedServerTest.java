@@ -37,7 +37,13 @@ class SuspendedServerTest extends LoopbackFixture {
 
         fetchTimeoutMs = 1_000;
         CompletableFuture<Void> resumption = new CompletableFuture<>();
-        server.calls.get(0).context().executor().execute(resumption::join);
+        CompletableFuture<Void> suspension = new CompletableFuture<>();
+        server.calls.get(0).context().executor().execute(() -> {
+            suspension.complete(null);
+            resumption.join();
+        });
+        // The server's thread may still be reading, and would answer the next requests before it runs the task.
+        suspension.join();
         try {
             for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < SUSPENSION_NANOS; ) {
                 assertThat(fetchDocuments(urls, null))

@@ -192,7 +192,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
         ByteBuf request = channel.alloc().ioBuffer(2048);
         boolean isGrant = TokenGrant.isRequestedBy(exchange.getUrl());
         request.writeBytes(isGrant ? GRANT_METHOD : METHOD);
-        PodHttpClient.writeTarget(exchange.getUrl(), request);
+        exchange.getUrl().writeTarget(request);
         request.writeBytes(commonHead);
         writeField(HeaderField.getAcceptField(exchange.getUrl().representation()), request);
         for (HeaderField field : exchange.getHeaderFields()) {

@@ -12,10 +12,7 @@ import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.Transports;
 import io.ltq.fetch.http.congestion.CongestionDetector;
-import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.OriginRules;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -236,11 +233,6 @@ public final class PodHttpClient implements AutoCloseable {
         heldExchanges.values().forEach(HeldExchanges::cancelProbe);
         silentServers.cancelProbes();
         connector.close();
-    }
-
-    /** Writes the path and query of {@code url}. */
-    static void writeTarget(DocumentUrl url, ByteBuf output) {
-        ByteBufUtil.writeUtf8(output, url.text(), url.pathStart(), url.text().length());
     }
 
     boolean isClosed() {

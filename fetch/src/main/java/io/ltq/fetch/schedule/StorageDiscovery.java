@@ -20,13 +20,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the pods of an origin without a pod pattern apart. URLs under no known root share the origin's one limit, which
  * is safe however they divide into pods. Roots are learned from the responses that queries cause anyway; requests of
- * its own, which take permits like any other, are made only while that shared limit delays something.
+ * its own, which take permits like any other, are made only while that shared limit delays something. Several roots in one
+ * container make all its members pods; see {@link PodContainers}.
  */
 final class StorageDiscovery {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageDiscovery.class);
+
     private static final String WELL_KNOWN_DESCRIPTION = "/.well-known/solid";
     private static final int MAX_ROOT_DEPTH = 4;
     private static final int MAX_PROBE_DEPTH = 2;
@@ -42,6 +47,7 @@ final class StorageDiscovery {
     private final WaiterOutcomes outcomes;
     private final SharedPauses sharedPauses;
     private final SharedStorageRoots sharedRoots;
+    private final PodContainers containers;
     /** Pod keys, least recently used first. */
     private final ObjectLinkedOpenHashSet<String> roots = new ObjectLinkedOpenHashSet<>();
 
@@ -58,13 +64,14 @@ final class StorageDiscovery {
         this.outcomes = outcomes;
         this.sharedPauses = sharedPauses;
         this.sharedRoots = sharedRoots;
+        containers = new PodContainers(sharedRoots);
     }
 
     /** Returns the pod of a URL that matches no pod pattern. */
     Pod getOrCreatePod(DocumentUrl url, PodLocation location) {
         String root = findRoot(url);
         if (root == null) {
-            root = adoptSharedRoot(url, location);
+            root = adoptRoot(url, location);
         }
         return root == null ? getOrCreateOriginPod(location) : pods.getOrCreatePod(root, location);
     }
@@ -156,12 +163,42 @@ final class StorageDiscovery {
         String key = rootKeys.get(0);
         sharedRoots.addOwnRoot(key);
         splitPod(key, request.location);
+        if (containers.recordRoot(PodContainers.getParentKey(key))) {
+            probeContainer(request, PodContainers.getParentKey(key));
+        }
     }
 
-    /** Returns the root of {@code url} that another owner has discovered, if any, and makes it one of {@link #roots}. */
-    private @Nullable String adoptSharedRoot(DocumentUrl url, PodLocation location) {
+    /** Some servers have a storage around the others. {@link #inspectResponse} has recorded it before the probe's result arrives. */
+    private void probeContainer(PodRequest cause, String containerKey) {
+        DocumentUrl url = DocumentUrl.parse(containerKey + "/");
+        // A key is in lower case and unescaped, so it may name another container than the request's.
+        if (url == null || !cause.url.text().startsWith(url.text())) {
+            return;
+        }
+        FetchListener listener = (requestId, result) -> {
+            boolean confirmed = !(result instanceof FetchResult.Missed)
+                    && findRoot(url) == null
+                    && !sharedRoots.containsRoot(cause.location.podKey());
+            containers.endProbe(containerKey, confirmed);
+            if (confirmed) {
+                LOG.info(
+                        "Inferred a pod pattern. To spread its pods over all nodes, add: pod-pattern = {}*/",
+                        url.text());
+                getOrCreateOriginPod(cause.location).listQueuedRequests().stream()
+                        .filter(queued -> queued.url.text().startsWith(url.text()))
+                        .forEachOrdered(queued -> queued.endRequest(outcomes::resubmitWaiter));
+            }
+        };
+        if (sendProbe(cause, url.text(), listener)) {
+            containers.beginProbe(containerKey);
+        }
+    }
+
+    /** Returns the root of {@code url} that another owner has discovered or that is inferred, if any, and makes it one of {@link #roots}. */
+    private @Nullable String adoptRoot(DocumentUrl url, PodLocation location) {
         for (String prefix : listPrefixKeys(url)) {
-            if (sharedRoots.containsRoot(prefix)) {
+            if (sharedRoots.containsRoot(prefix)
+                    || (containers.isInferredRoot(prefix) && !sharedRoots.containsRoot(location.podKey()))) {
                 splitPod(prefix, location);
                 return prefix;
             }

@@ -6,6 +6,7 @@ import io.ltq.api.Reason;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,63 @@ class StorageDiscoveryTest {
         assertThat(later).allMatch(Demand::isRead);
         assertThat(pods.getPeakArrivalCount("/")).isGreaterThan(10);
         assertThat(pods.getPeakArrivalCount("/a/")).isEqualTo(10);
+    }
+
+    /** Discovery alone finds 10 roots a second. The first pod is busy before and after the inference. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/", "/pods/"})
+    void infersPatternFromRootsInOneContainer(String container) {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> arrival.path().equals(container)
+                ? Reply.of(404, 50)
+                : Reply.of(
+                        200,
+                        50,
+                        "link",
+                        createDescriptionLink(arrival.path().replaceFirst("doc.*", ".well-known/solid")));
+        List<Demand> demands = new ArrayList<>(pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 1000)
+                        .mapToObj((container + "user%d/doc")::formatted)
+                        .toList()));
+        demands.addAll(pods.requestDocuments("bob", container + "busy/doc", 30));
+        pods.runFor(2500);
+        demands.addAll(pods.requestDocuments("bob", container + "later/doc", 30));
+        pods.runFor(5000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(pods.getPeakArrivalCount(container + "busy/")).isEqualTo(10);
+        assertThat(pods.getPeakArrivalCount(container + "later/")).isEqualTo(10);
+    }
+
+    /** The directories named "own" belong to the storage around the users' storages. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/", "/pods/"})
+    void infersNothingInsideStorage(String container) {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> Reply.of(
+                200,
+                50,
+                "link",
+                createDescriptionLink(
+                        (arrival.path().contains("user") ? arrival.path().replace("doc", "") : container)
+                                + ".well-known/solid"));
+        pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 40)
+                        .mapToObj((container + "user%d/doc")::formatted)
+                        .toList());
+        pods.runFor(8000);
+
+        pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 40)
+                        .mapToObj((container + "own%d/doc")::formatted)
+                        .toList());
+        pods.runFor(8000);
+
+        assertThat(pods.arrivals).anyMatch(arrival -> arrival.path().equals(container));
+        assertThat(pods.getPeakArrivalCount(container + "own")).isEqualTo(10);
     }
 
     private void assertPodsHaveSeparateLimits() {

@@ -1,0 +1,59 @@
+package io.ltq.fetch.schedule;
+
+import io.ltq.fetch.SharedStorageRoots;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+
+/**
+ * The containers under which storage roots were discovered, by key. Storages do not overlap, so below a container that lies in no
+ * storage, no storage spans two members. Each member then gets a limit of its own without a discovery. See
+ * journal/inferred-pod-patterns.md. Confined to the scheduler's event loop.
+ */
+final class PodContainers {
+    /** Fewer roots may be one user's own, and their discovery delays little. */
+    private static final int MIN_ROOT_COUNT = 8;
+
+    private static final int MAX_CONTAINER_COUNT = 10_000;
+
+    private static final int PROBING = -1;
+
+    /** A confirmed container is among these with a trailing slash, which no pod key has, so that the next owner knows it. */
+    private final SharedStorageRoots sharedRoots;
+
+    /** The number of roots, or {@link #PROBING}; the least recently changed is first. */
+    private final Object2IntLinkedOpenHashMap<String> statesByKey = new Object2IntLinkedOpenHashMap<>();
+
+    PodContainers(SharedStorageRoots sharedRoots) {
+        this.sharedRoots = sharedRoots;
+    }
+
+    static String getParentKey(String key) {
+        return key.substring(0, key.lastIndexOf('/'));
+    }
+
+    /** Counts a root directly below {@code containerKey}, and returns whether that container is to be probed. */
+    boolean recordRoot(String containerKey) {
+        int state = statesByKey.getInt(containerKey);
+        statesByKey.putAndMoveToLast(containerKey, state < 0 ? state : Math.min(state + 1, MIN_ROOT_COUNT));
+        if (statesByKey.size() > MAX_CONTAINER_COUNT) {
+            statesByKey.removeFirstInt();
+        }
+        return state + 1 >= MIN_ROOT_COUNT;
+    }
+
+    void beginProbe(String containerKey) {
+        statesByKey.replace(containerKey, PROBING);
+    }
+
+    /** Without {@code confirmed}, the container is probed again after as many further roots. */
+    void endProbe(String containerKey, boolean confirmed) {
+        statesByKey.replace(containerKey, 0);
+        if (confirmed) {
+            sharedRoots.addOwnRoot(containerKey + "/");
+        }
+    }
+
+    /** Returns whether {@code key} is a member of a confirmed container, and not itself known to hold storages. */
+    boolean isInferredRoot(String key) {
+        return sharedRoots.containsRoot(getParentKey(key) + "/") && !statesByKey.containsKey(key);
+    }
+}
