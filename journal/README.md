@@ -57,7 +57,11 @@ are less strict than they once were.
 
 - [The HTTP client toward pods](http-client.md)
 - [Parsing responses and locating pods](http-parsers.md)
+- [Sharing connections between a provider's subdomains](connection-sharing.md)
 - [HTTP/1.1 under congestion](http-congestion.md)
+- [When an idle HTTP/1.1 connection is closed](idle-connections.md)
+- [A provider's server as a unit](failing-providers.md)
+- [Inferring pod patterns](inferred-pod-patterns.md)
 - [Who pays for a lost connection or a full buffer](http-bystanders.md)
 - [One record of evidence](http-evidence.md)
 - [When a timeout is the pod's](fetch-timeouts.md)

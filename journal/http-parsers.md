@@ -30,3 +30,4 @@ What remains on the client path is mostly the first touch of a request, its URL 
 
 TLS was already native and resumes sessions, but a first visit has none to resume, and resumption keeps the key exchange. The remaining step would be to share one
 connection between the hosts that a certificate and an address cover (RFC 9113, section 9.1.1). It was not built: a proxy that routes by SNI can then answer for the wrong host.
+[It was built later](connection-sharing.md), with defences against that.

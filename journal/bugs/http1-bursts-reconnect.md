@@ -5,6 +5,5 @@
   took 1.0-1.5 s, against 0.5 s in 0.2.0. With 2,000 pods, a round trip of 100 ms and 100 handshakes a second, it took 5.5-6.8 s against 1.0-1.3 s.
   The machine was heavily loaded. All answers were complete.
 - **Cause:** [a fix](idle-connections-starve-server.md#another-nodes-idle-connections) closes a pool's surplus connections after 1.5 s without a request.
-- **Kept as that fix's cost,** because without it working pods are listed as `timeout`.
-- **Not built:** closing only at origins that have shown an accept queue, since the node that holds the workers sees none. Sparing large pools or
-  distant servers fails too: large pools are the likeliest to hold all workers, and the other node's timeout does not grow with the distance.
+- **Fix:** idle connections [stay while the server accepts new ones](../idle-connections.md).
+- **Test:** `AcceptQueueTest.keepsIdleConnectionsToServerThatAcceptsOthers`.

@@ -27,5 +27,5 @@
 - **Cost:** a burst after 1.5 s without traffic connects again. HTTP/2 is not affected. [The latency](http1-bursts-reconnect.md) was measured later.
 - **What remains:** a request can still time out if its `fetchTimeoutMs` is below 1.5 s plus its response time, if the
   server has no more workers than the nodes have pools for its origins, or if connections that are each used every second hold all workers.
-  `load-last-idle-connections-fill-server` shows the second case, with two workers and three nodes. The others follow from reasoning.
+  `load-last-idle-connections-fill-server` shows the second case, with two workers and three nodes. [That case and the cost were removed later](../idle-connections.md). The others follow from reasoning.
 - **Test:** `AcceptQueueTest.closesIdleConnectionsThatKeepAnotherClientInTheAcceptQueue`.

@@ -1,0 +1,23 @@
+# Inferring pod patterns
+
+## Problem
+Without a pattern, discovery finds 10 storage roots a second per origin. A homepage then read 6% of its documents.
+
+## Why the limit holds
+Solid storages do not overlap. If a container lies in no storage, every storage below it lies within one of its members. A limit per member is then at least as strict as one per storage.
+
+A storage root in the container already implies that, by the specification. But some servers also declare their root, and a user can mark containers in a pod as storages. So after eight roots
+in one container, the owner requests the container, and infers nothing if that or any earlier response has named a storage around it. Such an origin keeps discovering roots one by one.
+An inferred pod is split from the origin like a discovered one, so it is charged with its recent requests.
+
+## Options
+| Option | Verdict |
+| --- | --- |
+| Add the pattern to the cluster's policy | It would spread the pods over all nodes. But each change pauses all fetching for 4 s, and any server could cause one |
+| **The origin's owner infers it** | Built. No pod changes its owner. Containers reach the other nodes with the roots, and the log names the pattern to declare |
+| Store it across restarts | Not built: inferring it again takes about 2 s |
+
+## What remains
+- One event loop serves an undeclared origin, so a large provider still needs its pattern. `ltq cluster status` does not name such origins.
+- A member that holds several storages, such as `/teams/`, becomes one pod unless one of them was discovered first. That is slower, and within the limit.
+- A container with capital letters or escapes in its path is not inferred.
