@@ -49,6 +49,19 @@ class AdmissionPolicyTest {
     }
 
     @Test
+    void growsAUsedWindowWhileCompilersSaturateTheCpuWithoutAQueue() {
+        runHomepage();
+        float initialSize = policy.createReport().windowSize();
+        IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("user-" + index)));
+
+        IntStream.range(0, 200)
+                .forEach(index ->
+                        policy.recordSample(new LoadSample(0.1, 1, 0.4, 0.001, 0.001, 0, 0, false, 0), List.of()));
+
+        assertThat(policy.createReport().windowSize()).isGreaterThan(1.5f * initialSize);
+    }
+
+    @Test
     void keepsWindowWhileMemoryCausesRefusals() {
         float initialSize = policy.createReport().windowSize();
         IntStream.range(0, 10_000).forEach(index -> recordSample(0.1, 0, 0.6));
@@ -58,15 +71,16 @@ class AdmissionPolicyTest {
     @Test
     void boundsWindowThatPeerReports() {
         float initialSize = policy.createReport().windowSize();
-        LoadReport report = new LoadReport(0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
+        LoadReport report = new LoadReport(0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
-                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false, 0), List.of(report)));
+                .forEach(index ->
+                        policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, 0, 0, false, 0), List.of(report)));
         assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);
     }
 
     @Test
     void reportsValidLoadAfterEmptyInterval() {
-        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false, 0), List.of());
+        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, 0, 0, false, 0), List.of());
         recordSample(0.1, 0, 0);
         assertThat(LoadReport.decodeBytes(policy.createReport().encodeBytes())).isNotNull();
     }
@@ -79,7 +93,7 @@ class AdmissionPolicyTest {
         IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("alice")));
         assertThat(hasRoom(createSubmission("alice"))).isTrue();
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true, 0), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, true, 0), List.of());
 
         assertThat(policy.findRefusal(createSubmission("alice"))).isEqualTo(Refusal.NO_SPARE_CAPACITY);
         assertThat(hasRoom(createSubmission("bob"))).isTrue();
@@ -194,7 +208,7 @@ class AdmissionPolicyTest {
             policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, 0.01));
         }
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, waitingCount), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, false, waitingCount), List.of());
 
         assertThat(policy.findRefusal(createSubmission("carol"))).isEqualTo(expectedRefusal);
     }
@@ -374,7 +388,7 @@ class AdmissionPolicyTest {
 
     @Test
     void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
-        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false, 0);
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, 0, 0, false, 0);
         AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
         policy.recordSample(sample, List.of(peer.createReport()));
         assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
@@ -400,7 +414,7 @@ class AdmissionPolicyTest {
         runQuery("first", QueryUsage.NONE);
         IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
 
-        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false, 0), List.of());
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, 0, 0, poolDelayedQueryCount, false, 0), List.of());
 
         assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
     }
@@ -411,7 +425,7 @@ class AdmissionPolicyTest {
         double initialRate = limited.getWindowRate();
 
         IntStream.range(0, 100)
-                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, 0), List.of()));
+                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, false, 0), List.of()));
 
         assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
@@ -530,7 +544,9 @@ class AdmissionPolicyTest {
     }
 
     private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
-        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false, 0), List.of());
+        policy.recordSample(
+                new LoadSample(0.1, utilization, 0, delaySeconds, delaySeconds, memoryUtilization, 0, false, 0),
+                List.of());
     }
 
     private static Submission createSubmission(String user) {

@@ -159,6 +159,86 @@ class ClusterAdmissionTest {
     }
 
     @Test
+    void keepsNineTenthsOfTheRemainingCapacityWhileAQuarterOfTheNodesRunAtHalfSpeed() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        double capacity = cluster.offerLoad(40, 40 * NODE_CAPACITY).getAcceptedRate();
+        cluster.nodes.subList(0, 5).forEach(node -> node.speed = 0.5);
+        cluster.offerLoad(10, 40 * NODE_CAPACITY);
+
+        SimulatedClient client = cluster.offerLoad(40, 40 * NODE_CAPACITY);
+
+        assertThat(client.getAcceptedRate()).isGreaterThan(0.9 * 0.875 * capacity);
+    }
+
+    @Test
+    void keepsNineTenthsOfTheCapacityBesideANodeWithADelayOfTwoHundredMilliseconds() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        double capacity = cluster.offerLoad(40, 40 * NODE_CAPACITY).getAcceptedRate();
+        cluster.nodes.get(0).jitterSeconds = 0.2;
+
+        assertThat(cluster.offerLoad(40, 40 * NODE_CAPACITY).getAcceptedRate()).isGreaterThan(0.9 * capacity);
+    }
+
+    @Test
+    void refusesNothingWhileHostsStallSingleNodesAndAQuarterOfTheCpuTimeIsIdle() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        cluster.nodes.forEach(node -> node.jitterSeconds = 0.015);
+        cluster.offerLoad(30, 16 * NODE_CAPACITY);
+        SimulatedClient client = new SimulatedClient(null, 16 * NODE_CAPACITY);
+
+        for (SimulatedNode node : cluster.nodes.subList(0, 10)) {
+            node.jitterSeconds = 0.6;
+            cluster.runClients(1, client);
+            node.jitterSeconds = 0.015;
+            cluster.runClients(4, client);
+        }
+
+        assertThat(client.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
+    }
+
+    @Test
+    void movesNewQueriesOffANodeThatLosesCoresAndBackAfterwards() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        SimulatedNode node = cluster.nodes.get(0);
+        node.stolenCores = 1.5;
+        cluster.offerLoad(5, 12 * NODE_CAPACITY);
+        node.acceptedCount = 0;
+
+        SimulatedClient client = cluster.offerLoad(30, 12 * NODE_CAPACITY);
+
+        assertThat(client.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
+        assertThat(node.acceptedCount).isLessThan(client.acceptedCount / 20 / 3);
+        node.stolenCores = 0;
+        cluster.offerLoad(5, 12 * NODE_CAPACITY);
+        assertThat(node.policy.getState().executorShare()).isOne();
+    }
+
+    @Test
+    void givesARestartedNodeQueriesGraduallyWithoutRefusals() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        SimulatedNode node = cluster.nodes.get(0);
+        cluster.offerLoad(20, 12 * NODE_CAPACITY);
+        node.restartProcess();
+        node.acceptedCount = 0;
+
+        SimulatedClient client = cluster.offerLoad(8, 12 * NODE_CAPACITY);
+
+        assertThat(node.acceptedCount).isBetween(1, client.acceptedCount / 20 / 2);
+        cluster.runClients(20, client);
+        assertThat(node.policy.getState().executorShare()).isOne();
+        assertThat(client.getBusyShare()).isZero();
+    }
+
+    @Test
+    void growsFromALightLoadToNineTenthsOfTheCapacityWithinFifteenSeconds() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        cluster.nodes.forEach(node -> node.speed = 3);
+        cluster.offerLoad(15, 54 * NODE_CAPACITY);
+
+        assertThat(cluster.offerLoad(5, 54 * NODE_CAPACITY).getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
+    }
+
+    @Test
     void runsFewerQueriesOnASlowMachine() {
         SimulatedCluster cluster = createSixtyNodes(1);
 
