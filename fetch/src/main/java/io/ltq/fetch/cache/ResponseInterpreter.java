@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -86,14 +87,14 @@ public final class ResponseInterpreter {
         return true;
     }
 
-    /** Interprets a response for which {@link #hasRdfBody} holds. */
-    public PodResponse interpretDocument(SentRequest request, ResponseHead head, Content content) {
+    /** Interprets a response for which {@link #hasRdfBody} holds. {@code contentType} is from {@link #getLinkedContentType}. */
+    public PodResponse interpretDocument(SentRequest request, ResponseHead head, String contentType, Content content) {
         return createDocument(
                 request,
                 content,
                 new Metadata(
                         head.getStatus(),
-                        getLinkedContentType(request.url(), head),
+                        contentType,
                         Validators.findEntityTag(request.url(), head),
                         CacheDirectives.Fields.of(head, request.sentAtMillis()),
                         request.sentAtNanos()));
@@ -243,10 +244,11 @@ public final class ResponseInterpreter {
     }
 
     private static String addNextPage(String contentType, DocumentUrl url, String links) {
-        return LinkField.findNextPage(links)
-                .map(reference -> resolveReference(url, reference))
-                .map(target -> ResponseLinks.replaceTargets(contentType, ResponseLinks.NEXT, List.of(target)))
-                .orElse(contentType);
+        Optional<String> reference = LinkField.findNextPage(links);
+        String target = reference.isEmpty() ? null : resolveReference(url, reference.get());
+        return target == null
+                ? contentType
+                : ResponseLinks.replaceTargets(contentType, ResponseLinks.NEXT, List.of(target));
     }
 
     /** Returns {@code contentType} with the contexts in {@code links}. Only JSON other than JSON-LD has any. */

@@ -55,11 +55,10 @@ final class ResponseHandler {
     void acceptDocument(PodExchange exchange, ResponseHead head, Body body) {
         counters.addCount(FetchCounter.BODY_BYTES, body.end() - body.start());
         Waiter reader = body.isBorrowed() ? exchange.request.findSoleWaiter() : null;
-        Content projected = reader == null
-                ? null
-                : outcomes.projectBody(reader, interpreter.getLinkedContentType(exchange.request.url, head), body);
+        String contentType = interpreter.getLinkedContentType(exchange.request.url, head);
+        Content projected = reader == null ? null : outcomes.projectBody(reader, contentType, body);
         PodResponse response = interpreter.interpretDocument(
-                describeRequest(exchange), head, projected == null ? Content.of(body) : projected);
+                describeRequest(exchange), head, contentType, projected == null ? Content.of(body) : projected);
         coalescer.publishResponse(exchange.request, response, projected == null ? null : body);
     }
 

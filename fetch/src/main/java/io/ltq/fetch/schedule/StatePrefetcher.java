@@ -115,23 +115,30 @@ final class StatePrefetcher implements ExchangePrefetcher {
 
     @Override
     public void prefetchArrivals(List<Exchange> batch) {
-        addExchanges(batch);
-        for (int index = 0; index < requestCount; index++) {
-            addPod(requests[index].pod);
+        // One frame confirms all requests of a write, however many they are.
+        for (int start = 0; start < batch.size(); start += MAX_BATCH_SIZE) {
+            addExchanges(batch.subList(start, batch.size()));
+            addPodsOfRequests();
+            loadPods();
+            endBatch(0);
         }
-        loadPods();
-        endBatch(0);
     }
 
     @Override
     public void prefetchResponses(List<Exchange> batch) {
+        for (int start = 0; start < batch.size(); start += MAX_BATCH_SIZE) {
+            prefetchFirstResponses(batch.subList(start, batch.size()));
+        }
+    }
+
+    private void prefetchFirstResponses(List<Exchange> batch) {
         addExchanges(batch);
         loadRequests();
         loadUrls();
+        addPodsOfRequests();
         int sum = 0;
         for (int index = 0; index < requestCount; index++) {
             PodRequest request = requests[index];
-            addPod(request.pod);
             sum += requestIndex.loadSlot(request.urlHash) + history.loadSlot(request.url.hashCode());
         }
         for (int index = 0; index < requestCount; index++) {
@@ -145,8 +152,18 @@ final class StatePrefetcher implements ExchangePrefetcher {
     }
 
     private void addExchanges(List<Exchange> batch) {
+        int sum = 0;
         for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
-            addRequest(((PodExchange) batch.get(index)).request);
+            PodExchange exchange = (PodExchange) batch.get(index);
+            sum += (int) exchange.startNanos + (exchange.nextOpen == null ? 0 : 1);
+            addRequest(exchange.request);
+        }
+        prefetcher.consumeValue(sum);
+    }
+
+    private void addPodsOfRequests() {
+        for (int index = 0; index < requestCount; index++) {
+            addPod(requests[index].pod);
         }
     }
 
@@ -200,7 +217,10 @@ final class StatePrefetcher implements ExchangePrefetcher {
         int sum = 0;
         for (int index = 0; index < podCount; index++) {
             Pod pod = pods[index];
-            sum += (int) (pod.keyHash + pod.nextCheckNanos) + pod.shard + pod.limiter.loadState();
+            sum += (int) (pod.keyHash + pod.nextCheckNanos) + pod.shard + (pod.hasExchanges() ? 1 : 0);
+        }
+        for (int index = 0; index < podCount; index++) {
+            sum += pods[index].limiter.loadState();
         }
 
         prefetcher.consumeValue(sum);
