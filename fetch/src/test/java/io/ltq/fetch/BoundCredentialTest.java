@@ -358,7 +358,8 @@ class BoundCredentialTest extends LoopbackFixture {
         stopped.close();
         policy = new FetchPolicy(List.of(), List.of(origin), List.of(), List.of(), true);
 
-        assertMissed(fetchDocument(representation.qualifyUrl(origin + "/keys")), Reason.UNREACHABLE);
+        assertMissed(
+                RepresentationTest.fetchRepresentation(this, origin + "/keys", representation), Reason.UNREACHABLE);
 
         assertThat(getFetcher().getRouteMonitor().listSuspectOrigins(RouteMonitor.Scope.NAMED_ORIGIN))
                 .isEqualTo(representation == Representation.LISTED_ISSUER_METADATA ? List.of(origin) : List.of());

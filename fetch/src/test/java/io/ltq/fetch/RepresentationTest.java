@@ -1,19 +1,26 @@
 package io.ltq.fetch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.rdf.ResponseLinks;
+import io.ltq.engine.spi.FetchContext;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.Representation;
+import io.ltq.fetch.TestServer.Call;
 import io.ltq.fetch.TestServer.Protocol;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepresentationTest extends LoopbackFixture {
     @ParameterizedTest
@@ -29,12 +36,11 @@ class RepresentationTest extends LoopbackFixture {
         List<Representation> representations = Stream.of(Representation.values())
                 .filter(representation -> representation != Representation.TOKEN_GRANT)
                 .toList();
-        List<String> urls = representations.stream()
-                .map(representation -> representation.qualifyUrl(server.getOrigin() + "/a/doc"))
-                .toList();
+        String url = server.getOrigin() + "/a/doc";
 
         for (int round = 0; round < 2; round++) {
-            assertThat(fetchDocuments(urls, null).stream().map(result -> getBodyText(result)))
+            assertThat(representations.stream()
+                            .map(representation -> getBodyText(fetchRepresentation(this, url, representation))))
                     .containsExactlyElementsOf(representations.stream()
                             .map(Representation::getAcceptHeader)
                             .toList());
@@ -42,6 +48,18 @@ class RepresentationTest extends LoopbackFixture {
         assertThat(server.calls)
                 .extracting(TestServer.Call::path)
                 .containsExactly("/a/doc", "/a/doc", "/a/doc", "/a/doc", "/a/doc");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#grant", "#issuer", "#listed-issuer"})
+    void requestsDocumentWhateverOtherFragmentItsUrlHas(String fragment) {
+        TestServer server = startServer(Protocol.HTTP_1, Call::sendTurtle);
+
+        assertThat(fetchDocument(server.getOrigin() + "/a/doc" + fragment)).isInstanceOf(FetchResult.Fetched.class);
+
+        assertThat(server.calls)
+                .extracting(call -> call.headers().get("accept"))
+                .containsExactly(Representation.RDF.getAcceptHeader());
     }
 
     /** Node Solid Server converts a stored type to Turtle only if the request does not accept that type. */
@@ -147,6 +165,24 @@ class RepresentationTest extends LoopbackFixture {
 
         assertThat(ResponseLinks.findNextPage(((FetchResult.Fetched) fetchDocument(url)).contentType()))
                 .isEqualTo(expectedSuffix == null ? null : url + expectedSuffix);
+    }
+
+    /** Names {@code representation} in the session's context or in the URL, as its callers do. */
+    static FetchResult fetchRepresentation(LoopbackFixture fixture, String url, Representation representation) {
+        if (!representation.isIssuerResponse()) {
+            return fixture.fetchDocument(representation.qualifyUrl(url));
+        }
+        long nowNanos = System.nanoTime();
+        FetchContext context = new FetchContext(
+                        "user", null, nowNanos, nowNanos + MINUTES.toNanos(1), GENEROUS_TIMEOUT_MS, 60)
+                .withRepresentation(representation);
+        CompletableFuture<FetchResult> response = new CompletableFuture<FetchResult>().orTimeout(1, MINUTES);
+        try (FetchSession session =
+                fixture.getFetcher().openSession(context, (requestId, result) -> response.complete(result))) {
+            session.requestDocument(0, url, FetchPriority.URGENT);
+            session.flushRequests();
+            return response.join();
+        }
     }
 
     private FetchResult fetchContext(String url) {

@@ -17,6 +17,7 @@ import io.ltq.engine.spi.FetchResult.Missed;
 import io.ltq.engine.spi.FetchResult.NotRdf;
 import io.ltq.engine.spi.FetchResult.Redirected;
 import io.ltq.engine.spi.LinkHint;
+import io.ltq.engine.spi.Representation;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.stream.Stream;
@@ -100,6 +101,7 @@ final class FetchCodec {
         output.writeLong(context.deadlineNanos() + faultDelayNanos - nowNanos);
         output.writeInt(context.fetchTimeoutMs()).writeInt(context.maxAgeSeconds());
         output.writeLong(context.queryHash()).writeByte(context.cacheUse().ordinal());
+        output.writeByte(context.representation().ordinal());
     }
 
     static FetchContext readContext(ByteBuf input, @Nullable PredicateSet predicates, long nowNanos) {
@@ -112,7 +114,8 @@ final class FetchCodec {
                 input.readInt(),
                 predicates,
                 input.readLong(),
-                FetchContext.CacheUse.values()[input.readByte()]);
+                FetchContext.CacheUse.values()[input.readByte()],
+                Representation.values()[input.readByte()]);
     }
 
     /** Every query opens a session at every owner, so the usual credential avoids JSON. */

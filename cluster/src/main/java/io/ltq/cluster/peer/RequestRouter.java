@@ -7,6 +7,7 @@ import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.TransportContext;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult.Fetched;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.channel.EventLoopGroup;
@@ -98,7 +99,9 @@ final class RequestRouter {
     /** Returns this node's copy of {@code url} if it may serve the query. */
     @Nullable
     Fetched findHotDocument(String url, FetchContext fetchContext) {
-        Fetched cached = policyState.hotDocuments().findDocument(url, fetchContext.predicates());
+        Fetched cached = usesHotDocuments(fetchContext)
+                ? policyState.hotDocuments().findDocument(url, fetchContext.predicates())
+                : null;
         if (cached == null
                 || !HotDocumentCache.isFresh(
                         cached, fetchContext.maxAgeSeconds(), context.time().getNanos())) {
@@ -112,9 +115,16 @@ final class RequestRouter {
     void offerHotDocument(ClusterSession session, int slot, Fetched document) {
         HotDocumentCache cache = policyState.hotDocuments();
         RequestTable requests = session.getRequests();
-        if (cache.recordArrival(requests.getUrlHash(slot), session.getContext().predicates(), document)) {
+        if (usesHotDocuments(session.getContext())
+                && cache.recordArrival(
+                        requests.getUrlHash(slot), session.getContext().predicates(), document)) {
             cache.storeDocument(requests.getUrl(slot), session.getContext().predicates(), document);
         }
+    }
+
+    /** The cache's keys are URLs, which do not tell an issuer's response from a document. */
+    private static boolean usesHotDocuments(FetchContext fetchContext) {
+        return fetchContext.representation() == Representation.RDF;
     }
 
     /** Takes back a request that its owner returned or lost. It waits for a change, since views may still disagree. */

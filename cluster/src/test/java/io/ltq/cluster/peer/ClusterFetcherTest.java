@@ -20,6 +20,7 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.FetchSession;
+import io.ltq.engine.spi.Representation;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -302,6 +303,23 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void passesRepresentationToOwnerAndKeepsIssuerResponsesApartFromHotDocuments() throws Exception {
+        startNodes(null);
+        ownerPods.requestHandler = request -> request.complete(
+                createDocument(10 + request.context().representation().ordinal(), MINUTE_NANOS));
+
+        for (Representation representation :
+                List.of(Representation.ISSUER_METADATA, Representation.RDF, Representation.ISSUER_METADATA)) {
+            for (int count = 0; count < 3; count++) {
+                FetchSession session = openSession(createContext(60).withRepresentation(representation));
+                assertThat(((Fetched) waitForResult(sendRequest(session))).body())
+                        .hasSize(10 + representation.ordinal());
+            }
+        }
+        assertThat(executor.fetcher.getCount(PeerCounter.HOT_CACHE_HITS)).isEqualTo(1);
+    }
+
+    @Test
     void givesEachSessionOnlyBlocksOfItsOwnPredicates() throws Exception {
         startNodes(null);
         Fetched document = createDocument(10, MINUTE_NANOS);
@@ -446,10 +464,15 @@ class ClusterFetcherTest {
     }
 
     private FetchSession openSession(int maxAgeSeconds, PredicateSet predicates) {
+        return openSession(createContext(maxAgeSeconds).withPredicates(predicates));
+    }
+
+    private FetchContext createContext(int maxAgeSeconds) {
         long nowNanos = executor.getNanos();
-        FetchContext context = new FetchContext(
-                        "user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds)
-                .withPredicates(predicates);
+        return new FetchContext("user", CREDENTIAL, nowNanos, nowNanos + MINUTE_NANOS, 3000, maxAgeSeconds);
+    }
+
+    private FetchSession openSession(FetchContext context) {
         return executor.fetcher.openSession(context, (requestId, result) -> {
             resultOrder.add(requestId);
             results.put(requestId, result);

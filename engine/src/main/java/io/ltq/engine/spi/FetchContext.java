@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineNanos when the query expects to stop waiting; a hint for shedding, never a reason to drop a request
  * @param predicates the only predicates that the query uses; null if it needs whole bodies
  * @param queryHash a hash of the query id, by which a fetcher recognizes the query after a takeover
+ * @param representation describes all requests of a session for an issuer. That of a query is {@link Representation#RDF},
+ *     and no URL can make it request an issuer's response
  */
 public record FetchContext(
         String user,
@@ -26,7 +28,8 @@ public record FetchContext(
         int maxAgeSeconds,
         @Nullable PredicateSet predicates,
         long queryHash,
-        CacheUse cacheUse) {
+        CacheUse cacheUse,
+        Representation representation) {
     /** Which responses to other requests may serve the session, within {@link #maxAgeSeconds}. */
     public enum CacheUse {
         ALL,
@@ -56,7 +59,8 @@ public record FetchContext(
                 maxAgeSeconds,
                 null,
                 NO_QUERY_HASH,
-                CacheUse.ALL);
+                CacheUse.ALL,
+                Representation.RDF);
     }
 
     public FetchContext withPredicates(@Nullable PredicateSet newPredicates) {
@@ -69,7 +73,8 @@ public record FetchContext(
                 maxAgeSeconds,
                 newPredicates,
                 queryHash,
-                cacheUse);
+                cacheUse,
+                representation);
     }
 
     public FetchContext withCredential(PodCredential newCredential) {
@@ -82,7 +87,8 @@ public record FetchContext(
                 maxAgeSeconds,
                 predicates,
                 queryHash,
-                cacheUse);
+                cacheUse,
+                representation);
     }
 
     public FetchContext withAcceptedAtNanos(long newAcceptedAtNanos) {
@@ -95,7 +101,22 @@ public record FetchContext(
                 maxAgeSeconds,
                 predicates,
                 queryHash,
-                cacheUse);
+                cacheUse,
+                representation);
+    }
+
+    public FetchContext withRepresentation(Representation newRepresentation) {
+        return new FetchContext(
+                user,
+                credential,
+                acceptedAtNanos,
+                deadlineNanos,
+                fetchTimeoutMs,
+                maxAgeSeconds,
+                predicates,
+                queryHash,
+                cacheUse,
+                newRepresentation);
     }
 
     public boolean bypassesCaches() {
@@ -112,7 +133,8 @@ public record FetchContext(
                 maxAgeSeconds,
                 predicates,
                 queryHash,
-                newCacheUse);
+                newCacheUse,
+                representation);
     }
 
     /** Returns the context of a further session of the query, which only unconditional requests after acceptance serve. */
@@ -126,7 +148,8 @@ public record FetchContext(
                 0,
                 predicates,
                 NO_QUERY_HASH,
-                CacheUse.NONE);
+                CacheUse.NONE,
+                representation);
     }
 
     public FetchContext withQueryId(String queryId) {
@@ -140,6 +163,7 @@ public record FetchContext(
                 maxAgeSeconds,
                 predicates,
                 hash,
-                cacheUse);
+                cacheUse,
+                representation);
     }
 }

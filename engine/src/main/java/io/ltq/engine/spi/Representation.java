@@ -3,8 +3,9 @@ package io.ltq.engine.spi;
 import java.util.List;
 
 /**
- * Which representation of a URL a request asks for. The requested URL names it in its fragment, which is never sent, so
- * routing, replay and the executor's caches tell representations apart without knowing of them.
+ * Describes a request beyond its URL: its method, its Accept field and whether it goes to an issuer. A query names {@link #ANY}
+ * and {@link #JSON_LD_CONTEXT} in the URL's fragment, which is never sent, so routing, replay and the executor's caches tell
+ * them apart without knowing of them. Only a session's {@link FetchContext} can name an issuer's response.
  */
 public enum Representation {
     /**
@@ -27,19 +28,18 @@ public enum Representation {
     JSON_LD_CONTEXT("#context", "application/ld+json,application/json;q=0.9,*/*;q=0.1"),
 
     /** An issuer's discovery document or key set. Its body is returned whatever its media type. */
-    ISSUER_METADATA("#issuer", "application/json,*/*;q=0.1"),
+    ISSUER_METADATA("", "application/json,*/*;q=0.1"),
 
     /**
      * The response of a token endpoint to a POST of client credentials (RFC 6749, section 4.4). The session's credential is
      * of the type {@code dpop}: its token is the value for Basic authentication, and the issued token is bound to its key.
      */
-    TOKEN_GRANT("#grant", "application/json"),
+    TOKEN_GRANT("", "application/json"),
 
     /** As {@link #ISSUER_METADATA}, for an issuer that the operator has listed. No user chooses its URL. */
-    LISTED_ISSUER_METADATA("#listed-issuer", "application/json,*/*;q=0.1");
+    LISTED_ISSUER_METADATA("", "application/json,*/*;q=0.1");
 
-    private static final List<Representation> QUALIFIED =
-            List.of(JSON_LD_CONTEXT, ANY, ISSUER_METADATA, TOKEN_GRANT, LISTED_ISSUER_METADATA);
+    private static final List<Representation> QUALIFIED = List.of(JSON_LD_CONTEXT, ANY);
 
     private final String fragment;
     private final String acceptHeader;
@@ -65,6 +65,9 @@ public enum Representation {
 
     /** Returns the URL that requests this representation of {@code url}, which has no fragment. */
     public String qualifyUrl(String url) {
+        if (isIssuerResponse()) {
+            throw new IllegalArgumentException("a URL cannot name " + this + "; use FetchContext.withRepresentation");
+        }
         return this == RDF ? url : url + fragment;
     }
 

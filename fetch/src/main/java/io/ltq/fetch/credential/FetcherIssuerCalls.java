@@ -57,10 +57,16 @@ final class FetcherIssuerCalls implements TokenEndpointClient.IssuerCalls {
         CompletableFuture<FetchResult> response = new CompletableFuture<>();
         FetchSession session = fetcher.openSession(
                 new FetchContext(
-                        user, authentication, nowNanos, nowNanos + FetchTimes.QUERY_LIFETIME_NANOS, timeoutMs, 0),
+                                user,
+                                authentication,
+                                nowNanos,
+                                nowNanos + FetchTimes.QUERY_LIFETIME_NANOS,
+                                timeoutMs,
+                                0)
+                        .withRepresentation(url.representation()),
                 (requestId, result) -> response.complete(result));
         openSession = session;
-        session.requestDocument(0, url.getCacheKey(), FetchPriority.URGENT);
+        session.requestDocument(0, url.text(), FetchPriority.URGENT);
         session.flushRequests();
         return response.whenCompleteAsync(
                 (result, failure) -> {

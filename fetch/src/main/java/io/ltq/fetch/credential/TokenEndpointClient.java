@@ -73,7 +73,7 @@ public final class TokenEndpointClient {
             throw new LtqException(
                     ErrorCode.INVALID_REQUEST, "podCredential.issuer must be an http(s) URL without query or fragment");
         }
-        return new DocumentUrl(url.text(), url.pathStart(), Representation.ISSUER_METADATA);
+        return url.withRepresentation(Representation.ISSUER_METADATA);
     }
 
     /** Returns the credential of a request for a {@link Representation#TOKEN_GRANT}, or throws {@code invalid_request}. */
@@ -101,7 +101,7 @@ public final class TokenEndpointClient {
         if (endpoint == null) {
             throw new GrantException("the discovery document has no valid token_endpoint");
         }
-        return new DocumentUrl(endpoint.text(), endpoint.pathStart(), Representation.TOKEN_GRANT);
+        return endpoint.withRepresentation(Representation.TOKEN_GRANT);
     }
 
     private Grant readGrant(Response response) {

@@ -24,12 +24,8 @@ public final class DocumentUrl implements Comparable<DocumentUrl> {
     private final int hashCode;
 
     /** {@code pathStart} is the index in {@code text} of the path's first slash. */
-    public DocumentUrl(String text, int pathStart, Representation representation) {
-        this(text.getBytes(ISO_8859_1), pathStart, representation);
-    }
-
     public DocumentUrl(String text, int pathStart) {
-        this(text, pathStart, Representation.RDF);
+        this(text.getBytes(ISO_8859_1), pathStart, Representation.RDF);
     }
 
     private DocumentUrl(byte[] bytes, int pathStart, Representation representation) {
@@ -65,7 +61,7 @@ public final class DocumentUrl implements Comparable<DocumentUrl> {
         int pathStart = UrlNormalizer.findPathStart(text);
         return text.lastIndexOf('*', pathStart) >= 0 || PathIdentity.hasHiddenDotSegment(text, pathStart)
                 ? null
-                : new DocumentUrl(text, pathStart, Representation.ofUrl(iri));
+                : new DocumentUrl(text.getBytes(ISO_8859_1), pathStart, Representation.ofUrl(iri));
     }
 
     /** Returns the URL as a new string. */
@@ -118,12 +114,11 @@ public final class DocumentUrl implements Comparable<DocumentUrl> {
 
     @Override
     public String toString() {
-        return getCacheKey();
+        return text();
     }
 
-    /** Returns the key under which responses are stored and requests are joined. */
-    public String getCacheKey() {
-        return representation.qualifyUrl(text());
+    public DocumentUrl withRepresentation(Representation newRepresentation) {
+        return new DocumentUrl(bytes, pathStart, newRepresentation);
     }
 
     /** Returns why {@link #parse} returns null for {@code iri}. */

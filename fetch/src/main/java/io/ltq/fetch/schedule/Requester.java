@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.BatchedListener;
 import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.credential.Credential;
@@ -23,6 +24,9 @@ public final class Requester {
     final long id = LAST_ID.incrementAndGet();
 
     final FetchContext context;
+    /** That of {@link #context}, which saves a cache miss for each new waiter. */
+    final Representation representation;
+
     volatile @Nullable Credential credential;
     private final FetchListener listener;
 
@@ -48,6 +52,7 @@ public final class Requester {
             FetchListener listener,
             @Nullable IntConsumer returnListener) {
         this.context = context;
+        representation = context.representation();
         this.credential = credential;
         this.listener = listener;
         isBatched = listener instanceof BatchedListener;

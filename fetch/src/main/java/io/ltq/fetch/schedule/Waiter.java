@@ -10,6 +10,7 @@ import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.credential.AccessToken;
 import io.ltq.fetch.credential.Credential;
@@ -87,9 +88,10 @@ public final class Waiter {
         keepsFresh = priority.isNearSeed();
         this.requester = requester;
         this.requestId = requestId;
-        this.url = url;
+        this.url =
+                requester.representation == Representation.RDF ? url : url.withRepresentation(requester.representation);
 
-        requiresCredential = TokenGrant.isRequestedBy(url);
+        requiresCredential = TokenGrant.isRequestedBy(this.url);
         locatePod(locator);
     }
 

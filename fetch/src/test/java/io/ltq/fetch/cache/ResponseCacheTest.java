@@ -83,7 +83,8 @@ class ResponseCacheTest implements TimeSource {
         ResponseInterpreter.SentRequest request =
                 new ResponseInterpreter.SentRequest(url, RULES, CredentialScope.ANONYMOUS, 11, 13);
         PodResponse response = status == 200
-                ? new ResponseInterpreter().interpretDocument(request, head, "text/turtle", Content.of(Body.of(new byte[] {1, 2})))
+                ? new ResponseInterpreter()
+                        .interpretDocument(request, head, "text/turtle", Content.of(Body.of(new byte[] {1, 2})))
                 : new ResponseInterpreter().interpretHead(request, head, null);
 
         cache.storeResponse(url, response);
@@ -117,6 +118,10 @@ class ResponseCacheTest implements TimeSource {
         target.storeResponse(
                 url,
                 new ResponseInterpreter()
-                        .interpretDocument(request, new ResponseHead(200), "text/turtle", Content.of(Body.of(new byte[byteCount]))));
+                        .interpretDocument(
+                                request,
+                                new ResponseHead(200),
+                                "text/turtle",
+                                Content.of(Body.of(new byte[byteCount]))));
     }
 }

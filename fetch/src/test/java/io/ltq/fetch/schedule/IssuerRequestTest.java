@@ -3,22 +3,24 @@ package io.ltq.fetch.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An issuer shares its pod's limit with the documents that queries request. */
 class IssuerRequestTest {
-    private static final String UNLISTED = "#issuer";
-    private static final String LISTED = "#listed-issuer";
+    private static final Representation UNLISTED = Representation.ISSUER_METADATA;
+    private static final Representation LISTED = Representation.LISTED_ISSUER_METADATA;
 
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
 
@@ -43,43 +45,48 @@ class IssuerRequestTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"429,#issuer", "503,#issuer", "429,#listed-issuer", "503,#listed-issuer"})
-    void ignoresPauseThatADocumentStarted(int status, String fragment) {
+    @CsvSource({"429,ISSUER_METADATA", "503,ISSUER_METADATA", "429,LISTED_ISSUER_METADATA", "503,LISTED_ISSUER_METADATA"
+    })
+    void ignoresPauseThatADocumentStarted(int status, Representation representation) {
         pods.fetchDocument("anonymous", "/pod/refused/" + status);
 
-        assertIssuerReadWithin(fragment, 200);
+        assertIssuerReadWithin(representation, 200);
         assertThat(pods.fetchDocument("anonymous", "/pod/doc").isRead()).isFalse();
     }
 
     @Test
     void pausesOnlyUnlistedIssuersAndOnlyBrieflyAfterAnIssuersRefusal() {
-        pods.requestDocuments("anonymous", List.of("/pod/refused/429" + UNLISTED));
+        runSession(UNLISTED, () -> pods.requestDocuments("anonymous", List.of("/pod/refused/429")));
         pods.runFor(100);
 
         assertIssuerReadWithin(LISTED, 200);
-        Demand unlisted = pods.fetchDocument("anonymous", "/pod/keys" + UNLISTED);
+        Demand unlisted = fetchResponse(UNLISTED, "/pod/keys");
         assertThat(unlisted.isRead()).isTrue();
         assertThat(unlisted.endMs).isBetween(5000L, 5300L);
     }
 
     @Test
     void startsNoPauseForAListedIssuersRefusal() {
-        assertThat(pods.fetchDocument("anonymous", "/pod/refused/429" + LISTED).isRead())
-                .isFalse();
+        assertThat(fetchResponse(LISTED, "/pod/refused/429").isRead()).isFalse();
 
         assertThat(pods.fetchDocument("anonymous", "/pod/doc").isRead()).isTrue();
         assertThat(pods.arrivals).hasSize(2);
     }
 
     @ParameterizedTest
-    @CsvSource({"'',#issuer,2700", "'',#listed-issuer,2700", "#issuer,#listed-issuer,5400"})
-    void preemptsSilentRequestsThatHoldAllPermits(String silentFragment, String fragment, long maxWaitMs) {
+    @CsvSource({
+        "RDF,ISSUER_METADATA,2700",
+        "RDF,LISTED_ISSUER_METADATA,2700",
+        "ISSUER_METADATA,LISTED_ISSUER_METADATA,5400"
+    })
+    void preemptsSilentRequestsThatHoldAllPermits(
+            Representation silentRepresentation, Representation representation, long maxWaitMs) {
         pods.fetchTimeoutMs = 600_000;
-        pods.requestDocuments("anonymous-bob", listPaths("/pod/silent/", 20, silentFragment));
+        runSession(silentRepresentation, () -> pods.requestDocuments("anonymous-bob", "/pod/silent/", 20));
         pods.runFor(100);
 
-        assertIssuerReadWithin(fragment, maxWaitMs);
-        assertIssuerReadWithin(fragment, maxWaitMs);
+        assertIssuerReadWithin(representation, maxWaitMs);
+        assertIssuerReadWithin(representation, maxWaitMs);
     }
 
     @Test
@@ -95,45 +102,50 @@ class IssuerRequestTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {UNLISTED, LISTED})
-    void isNotSkippedAfterDocumentsHaveTimedOut(String fragment) {
+    @EnumSource(names = {"ISSUER_METADATA", "LISTED_ISSUER_METADATA"})
+    void isNotSkippedAfterDocumentsHaveTimedOut(Representation representation) {
         pods.requestDocuments("bob", "/pod/silent/", 10);
         pods.runFor(3100);
         pods.priority = FetchPriority.NEAR_SEED;
 
-        assertIssuerReadWithin(fragment, 1700);
+        assertIssuerReadWithin(representation, 1700);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {UNLISTED, LISTED})
-    void precedesUrgentDocumentsOfManyUsers(String fragment) {
+    @EnumSource(names = {"ISSUER_METADATA", "LISTED_ISSUER_METADATA"})
+    void precedesUrgentDocumentsOfManyUsers(Representation representation) {
         for (int user = 0; user < 14; user++) {
             pods.requestDocuments("user" + user, "/pod/" + user + "-", 5);
         }
         pods.runFor(700);
 
-        assertIssuerReadWithin(fragment, 1300);
+        assertIssuerReadWithin(representation, 1300);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {UNLISTED, LISTED})
-    void leavesHalfOfThePermitsToDocuments(String fragment) {
-        pods.requestDocuments("anonymous", listPaths("/pod/keys", 100, fragment));
+    @EnumSource(names = {"ISSUER_METADATA", "LISTED_ISSUER_METADATA"})
+    void leavesHalfOfThePermitsToDocuments(Representation representation) {
+        runSession(representation, () -> pods.requestDocuments("anonymous", "/pod/keys", 100));
         List<Demand> documents = pods.requestDocuments("bob", "/pod/doc", 15);
         pods.runFor(3600);
 
         assertThat(documents).allMatch(Demand::isRead);
     }
 
-    private void assertIssuerReadWithin(String fragment, long maxWaitMs) {
-        Demand demand = pods.fetchDocument("anonymous", "/pod/keys" + fragment);
+    private void assertIssuerReadWithin(Representation representation, long maxWaitMs) {
+        Demand demand = fetchResponse(representation, "/pod/keys");
         assertThat(demand.isRead()).isTrue();
         assertThat(demand.getWaitMs()).isLessThanOrEqualTo(maxWaitMs);
     }
 
-    private static List<String> listPaths(String prefix, int count, String fragment) {
-        return IntStream.range(0, count)
-                .mapToObj(index -> prefix + index + fragment)
-                .toList();
+    private Demand fetchResponse(Representation representation, String path) {
+        return runSession(representation, () -> pods.fetchDocument("anonymous", path));
+    }
+
+    private <T> T runSession(Representation representation, Supplier<T> session) {
+        pods.contextModifier = context -> context.withRepresentation(representation);
+        T result = session.get();
+        pods.contextModifier = UnaryOperator.identity();
+        return result;
     }
 }

@@ -136,9 +136,10 @@ public final class PodLookups implements WebLookups {
         eviction.thenRun(
                 () -> response.complete(new FetchResult.Missed(Reason.CANCELLED, 0, "too many lookups are open")));
         FetchSession session = fetcher.openSession(
-                new FetchContext(user, null, nowNanos, nowNanos + MILLISECONDS.toNanos(maxWaitMs), timeoutMs, 0),
+                new FetchContext(user, null, nowNanos, nowNanos + MILLISECONDS.toNanos(maxWaitMs), timeoutMs, 0)
+                        .withRepresentation(representation),
                 (requestId, result) -> response.complete(result));
-        session.requestDocument(0, representation.qualifyUrl(url.split("#", 2)[0]), FetchPriority.URGENT);
+        session.requestDocument(0, url.split("#", 2)[0], FetchPriority.URGENT);
         session.flushRequests();
         return response.thenComposeAsync(
                 result -> {
