@@ -36,6 +36,7 @@ are less strict than they once were.
 
 - [A Turtle parser of our own](turtle-parser.md)
 - [A JSON-LD parser of our own](json-ld-parser.md)
+- [Sharing compiled JSON-LD contexts](shared-contexts.md)
 - [Bodies or triples between nodes](owner-side-parsing.md)
 - [What a document may cost](document-budget.md)
 - [Asking for the right representation](content-negotiation.md)
@@ -96,6 +97,7 @@ are less strict than they once were.
 
 ## Overload
 
+- [One pool for the heap](memory-pool.md)
 - [Admission](admission.md)
 - [Admission by a window of work](admission-window.md)
 - [Cold start](cold-start.md)

@@ -5,5 +5,5 @@
 - **Cause:** each user requested the context with their own token, and a context accepts no anonymous copy.
 - **Fix:** a context is requested anonymously first, and its response is shared as at a uniform origin. One that is refused, `private` or
   varies on `Authorization` is requested with the credential.
-- **Not done:** each query still compiles the context once. Sharing that needs a key for all the contexts that one imports.
-- **Tests:** `SharingTest.sharesAContextWithoutLifetimeAmongAllUsers`, `ExternalServerTest`.
+  Each node [compiles it once](../shared-contexts.md).
+- **Tests:** `SharingTest.sharesAContextWithoutLifetimeAmongAllUsers`, `ExternalServerTest`, `SharedContextsTest`.

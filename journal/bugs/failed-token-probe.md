@@ -12,4 +12,5 @@
 
 **Test.** `OpaqueTokenTest.trustsNoRefusalWhileTheTestOfTheTokenFails`, which failed without the fix.
 
-The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).
+The probe was later [replaced by a stated expiry](opaque-token-expiry.md), and those tests were deleted with it. `ExpiredTokenTest` and the script
+`guards-opaque-token-expires` check that a refusal after the expiry is `credential_rejected`, which no longer depends on another request.

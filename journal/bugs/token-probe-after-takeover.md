@@ -12,4 +12,5 @@
 
 **Tests.** `RecoveryTest.reportsRestoredCredentialedDocumentsToTheFetcher` and `OpaqueTokenTest.testsTheTokenOnADocumentThatWasReadBeforeATakeover`. Both failed without the fix.
 
-The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).
+The probe was later [replaced by a stated expiry](opaque-token-expiry.md), and those tests were deleted with it. The resume brings `expiresAt` to the new executor, and CI
+runs `credentials-opaque-token-expires-at-takeover` to check that.

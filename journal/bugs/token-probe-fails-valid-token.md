@@ -14,4 +14,5 @@ are `credential_rejected`, which is an error for a required one.
 
 **Tests.** `OpaqueTokenTest.repeatsATestOfTheTokenThatFailedOnce`, which failed without the fix. Only the second script shows the shared test.
 
-The probe and its tests were later [replaced by a stated expiry](opaque-token-expiry.md).
+The probe was later [replaced by a stated expiry](opaque-token-expiry.md), and those tests were deleted with it. A refusal before the expiry now stands without a further
+request, which `ExpiredTokenTest` and `guards-opaque-token-expires-in-query` with `CONTROL=1` check.

@@ -8,6 +8,7 @@ import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.PreparedQuery;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.QueryLog;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.ExclusiveAuthority;
@@ -91,6 +92,9 @@ public final class EmbeddedEngine implements AutoCloseable {
                         eventLoops::next,
                         parsers)
                 .withPodKeys(fetcher::findPodKey);
+        MemoryPool memoryPool = MemoryPool.ofHeap();
+        fetcher.joinMemoryPool(memoryPool);
+        engine.joinMemoryPool(memoryPool);
     }
 
     /**

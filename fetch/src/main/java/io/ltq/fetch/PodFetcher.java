@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
@@ -90,6 +91,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
                 (context, listener) -> openSession(context, listener, null), eventLoops, timeSource);
         routeMonitor = new ConnectorRouteMonitor(connectors.get(0), router::getLocator);
         router.getLoops().forEach(FetchLoop::startTicks);
+    }
+
+    public void joinMemoryPool(MemoryPool pool) {
+        pool.addAccounts(resources.listMemoryAccounts());
+        pool.addAccounts(List.of(cacheBudget.getMemoryAccount()));
     }
 
     @Override

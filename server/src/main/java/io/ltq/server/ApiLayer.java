@@ -2,6 +2,7 @@ package io.ltq.server;
 
 import io.ltq.cluster.log.QueryLogStore;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.admission.AdmissionController;
 import io.ltq.server.admission.Machine;
@@ -15,11 +16,13 @@ import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ConnectionLimiter;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.idempotency.KeyRegistry;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -82,6 +85,15 @@ final class ApiLayer {
                 config.retention(),
                 (long) (ENDED_QUERY_HEAP_SHARE * Runtime.getRuntime().maxMemory()),
                 time);
+        MemoryPool memoryPool = engineLayer.memoryPool;
+        memoryPool.addAccounts(List.of(localQueries.getMemoryAccount()));
+        server.joinMemoryPool(memoryPool);
+        Gauge.builder("ltq.memory.working", memoryPool::getWorkingBytes)
+                .baseUnit("bytes")
+                .register(registry);
+        Gauge.builder("ltq.memory.cache.limit", memoryPool::getCacheLimitBytes)
+                .baseUnit("bytes")
+                .register(registry);
         queryService = resources.addResource(new QueryService(
                 new ClusterAccess(membership, logStore, readiness),
                 engineLayer.engine,

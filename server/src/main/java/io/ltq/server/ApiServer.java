@@ -5,6 +5,7 @@ import io.ltq.api.LtqException;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.http.AcceptingTransport;
 import io.ltq.server.http.ApiCall;
@@ -78,13 +79,17 @@ final class ApiServer implements AutoCloseable {
         Counter evictions = registry.counter("ltq.http.evicted.connections");
         publicLimiter = new ConnectionLimiter(limits, evictions::increment);
         forwardLimiter = new ConnectionLimiter(limits, evictions::increment);
-        responseLimiter = new ResponseLimiter(limits.maxResponseBytes(), evictions::increment);
+        responseLimiter = new ResponseLimiter(limits.maxResponseBytes(), EVENT_LOOP_COUNT, evictions::increment);
         vertx = Vertx.builder()
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(EVENT_LOOP_COUNT)
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
                 .withTransport(new AcceptingTransport(this::trackChannel))
                 .build();
+    }
+
+    void joinMemoryPool(MemoryPool pool) {
+        responseLimiter.joinMemoryPool(pool);
     }
 
     Vertx getVertx() {

@@ -8,6 +8,7 @@ import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerConfig;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryEngine;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.PodFetcher;
@@ -52,6 +53,7 @@ public final class EngineLayer {
     final PodFetcher podFetcher;
     final ClusterFetcher fetcher;
     final QueryEngine engine;
+    final MemoryPool memoryPool = MemoryPool.ofHeap();
 
     private final EngineThreads threads;
     private final EngineConfig engineConfig;
@@ -88,6 +90,9 @@ public final class EngineLayer {
                         () -> admission.join().controller().selectEventLoop(),
                         threads.parsers())
                 .withPodKeys(podFetcher::findPodKey);
+        podFetcher.joinMemoryPool(memoryPool);
+        fetcher.joinMemoryPool(memoryPool);
+        engine.joinMemoryPool(memoryPool);
     }
 
     public QueryEngine getEngine() {

@@ -9,6 +9,7 @@ import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.cluster.peer.transport.PeerNetwork;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
@@ -18,6 +19,7 @@ import io.ltq.engine.traversal.loading.BodyBudget;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -87,6 +89,10 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 context.time());
         router.addSession(session);
         return session;
+    }
+
+    public void joinMemoryPool(MemoryPool pool) {
+        pool.addAccounts(List.of(announcedBodyBudget.getMemoryAccount(), localFetcher.getMemoryAccount()));
     }
 
     public int getPort() {

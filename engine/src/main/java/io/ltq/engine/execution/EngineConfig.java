@@ -1,16 +1,19 @@
 package io.ltq.engine.execution;
 
+import io.ltq.api.QueryRequest;
 import io.ltq.engine.traversal.LinkPriority;
 import java.time.Duration;
 
 /**
  * The limits of one {@link QueryEngine}.
  *
- * @param maxQueryMemoryBytes a query that retains more, or a quarter of it in rows, ends with {@code memory_limit_exceeded}
+ * @param maxQueryMemoryBytes a query that retains more, or a quarter of it in rows, ends with {@code memory_limit_exceeded}.
+ *     Beyond 50,000 documents it grows in proportion to them, up to three quarters of {@code maxTotalMemoryBytes}
  * @param maxTotalMemoryBytes the heap for all running queries. It sets how many may go through a hub at once; if they
  *     exceed it nonetheless, the largest end with {@code memory_limit_exceeded}
- * @param maxQueryCpuTime a query that computes for longer ends with {@code cpu_limit_exceeded}
- * @param documentIndexCacheBytes the heap for the indexes of large documents, which queries share
+ * @param maxQueryCpuTime a query that computes for longer ends with {@code cpu_limit_exceeded}. It grows in the same proportion
+ * @param documentIndexCacheBytes the heap for the indexes of large documents, which queries share. Compiled
+ *     JSON-LD contexts get half as much
  */
 public record EngineConfig(
         long maxQueryMemoryBytes,
@@ -18,7 +21,7 @@ public record EngineConfig(
         Duration maxQueryCpuTime,
         long documentIndexCacheBytes,
         LinkPriority linkPriority) {
-    /** The rest of the heap is for caches, bodies in transfer and ended queries; see journal/fault-testing.md. */
+    /** The rest of the heap is for caches, bodies in transfer and ended queries; see journal/memory-pool.md. */
     public static final EngineConfig DEFAULT = new EngineConfig(
             Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 5),
             Runtime.getRuntime().maxMemory() / 5 * 2,
@@ -40,6 +43,24 @@ public record EngineConfig(
     public EngineConfig limitIndexCache(long maxBytes) {
         long cacheBytes = Math.max(1, Math.min(documentIndexCacheBytes, maxBytes));
         return new EngineConfig(maxQueryMemoryBytes, maxTotalMemoryBytes, maxQueryCpuTime, cacheBytes, linkPriority);
+    }
+
+    /**
+     * Returns the limits of a query that has reached {@code documentCount} documents within its budget. They follow the
+     * documents and not {@code maxDocuments}, so that a cross product over few documents still fails early.
+     */
+    EngineConfig scaleQueryLimits(int documentCount) {
+        if (documentCount <= QueryRequest.DEFAULT_MAX_DOCUMENTS) {
+            return this;
+        }
+        double factor = (double) documentCount / QueryRequest.DEFAULT_MAX_DOCUMENTS;
+        long scaledBytes = Math.min((long) (factor * (double) maxQueryMemoryBytes), maxTotalMemoryBytes / 4 * 3);
+        return new EngineConfig(
+                Math.max(maxQueryMemoryBytes, scaledBytes),
+                maxTotalMemoryBytes,
+                Duration.ofNanos((long) (factor * (double) maxQueryCpuTime.toNanos())),
+                documentIndexCacheBytes,
+                linkPriority);
     }
 
     /** Returns the limit on all rows of a query as they are stored, and on each of them as JSON. */

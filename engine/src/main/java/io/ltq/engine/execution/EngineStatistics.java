@@ -1,15 +1,15 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.traversal.loading.LoaderResources;
 import io.ltq.engine.traversal.refresh.RetentionBudget;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Live counters of one engine, for admission and metrics. Queries update them after each slice. Thread-safe. */
 public final class EngineStatistics {
     final AtomicInteger runningQueryCount = new AtomicInteger();
-    final AtomicLong retainedBytes = new AtomicLong();
+    final MemoryAccount queryMemory;
     final LongAdder documentsRead = new LongAdder();
     final LongAdder documentsPending = new LongAdder();
     final LongAdder cpuNanos = new LongAdder();
@@ -18,7 +18,10 @@ public final class EngineStatistics {
     private final LoaderResources loaderResources;
     private final RetentionBudget retentionBudget;
 
-    EngineStatistics(LoaderResources loaderResources, RetentionBudget retentionBudget) {
+    EngineStatistics(EngineConfig config, LoaderResources loaderResources, RetentionBudget retentionBudget) {
+        // Accepted queries cannot wait for memory, so all of theirs is guaranteed.
+        queryMemory =
+                MemoryAccount.ofWorkingMemory("queries", config.maxTotalMemoryBytes(), config.maxTotalMemoryBytes());
         this.retentionBudget = retentionBudget;
         this.loaderResources = loaderResources;
     }
@@ -29,7 +32,7 @@ public final class EngineStatistics {
 
     /** Returns the estimated heap of the running queries. */
     public long getRetainedBytes() {
-        return retainedBytes.get();
+        return queryMemory.getUsedBytes();
     }
 
     /** Returns the estimated heap of the documents that queries retain for later ones. */

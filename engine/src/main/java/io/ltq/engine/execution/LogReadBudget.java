@@ -1,5 +1,6 @@
 package io.ltq.engine.execution;
 
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.record.RecordReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +21,22 @@ public final class LogReadBudget {
     private final long maxBytes;
     private final EngineStatistics statistics;
     private final ResumedQueries resumedQueries;
+    private final MemoryAccount memory;
+    /** Without the exempt reservation, which {@link #memory} includes. */
     private long usedBytes;
+
     private @Nullable Reservation exemptReservation;
 
     LogReadBudget(EngineConfig config, EngineStatistics statistics, ResumedQueries resumedQueries) {
         maxRunningBytes = config.maxTotalMemoryBytes();
         maxBytes = maxRunningBytes / QUERY_BYTES_PER_BUDGET_BYTE;
+        memory = MemoryAccount.ofWorkingMemory("log_reads", maxBytes / 4, maxBytes);
         this.statistics = statistics;
         this.resumedQueries = resumedQueries;
+    }
+
+    MemoryAccount getMemoryAccount() {
+        return memory;
     }
 
     Reservation openReservation() {
@@ -35,11 +44,11 @@ public final class LogReadBudget {
     }
 
     private synchronized void growReservation(Reservation reservation, long newBytes) {
-        long limitBytes = newBytes <= MAX_SMALL_RESERVATION_BYTES ? maxBytes : maxBytes / 2;
+        long limitBytes = memory.getLimitBytes() / (newBytes <= MAX_SMALL_RESERVATION_BYTES ? 1 : 2);
         if (!reservation.equals(exemptReservation)) {
             if (usedBytes + newBytes - reservation.reservedBytes <= limitBytes) {
                 usedBytes += newBytes - reservation.reservedBytes;
-                reservation.reservedBytes = newBytes;
+                setReservedBytes(reservation, newBytes);
                 return;
             }
             if (exemptReservation != null) {
@@ -51,6 +60,11 @@ public final class LogReadBudget {
         if (statistics.getRetainedBytes() + Math.min(newBytes, maxRunningBytes) > maxRunningBytes + maxBytes) {
             throw createUnavailable("running queries");
         }
+        setReservedBytes(reservation, newBytes);
+    }
+
+    private void setReservedBytes(Reservation reservation, long newBytes) {
+        memory.addUsage(newBytes - reservation.reservedBytes);
         reservation.reservedBytes = newBytes;
     }
 
@@ -60,7 +74,7 @@ public final class LogReadBudget {
         } else {
             usedBytes -= reservation.reservedBytes;
         }
-        reservation.reservedBytes = 0;
+        setReservedBytes(reservation, 0);
     }
 
     private static CapacityException createUnavailable(String holder) {

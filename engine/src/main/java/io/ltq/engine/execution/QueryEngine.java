@@ -5,7 +5,9 @@ import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.rdf.jsonld.PreloadedContexts;
+import io.ltq.engine.rdf.jsonld.SharedContexts;
 import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.QueryHeader;
 import io.ltq.engine.record.RecordReader;
@@ -69,9 +71,10 @@ public final class QueryEngine {
                         timeSource),
                 new ExpansionPermits(config.maxTotalMemoryBytes()),
                 jsonLdContexts,
+                new SharedContexts(config.documentIndexCacheBytes() / 2),
                 timeSource);
         RetentionBudget retentionBudget = new RetentionBudget(config.getMaxRetainedDocumentBytes());
-        EngineStatistics statistics = new EngineStatistics(loaderResources, retentionBudget);
+        EngineStatistics statistics = new EngineStatistics(config, loaderResources, retentionBudget);
         ResumedQueries resumedQueries = new ResumedQueries(config, statistics);
         services = new EngineServices(
                 config,
@@ -177,6 +180,16 @@ public final class QueryEngine {
     /** Returns an empty reservation for the reading of one log, which the caller must close. */
     public LogReadBudget.Reservation openLogReservation() {
         return services.logReadBudget().openReservation();
+    }
+
+    /** Unparsed bodies have no account of their own there, because they count as their queries' memory. */
+    public void joinMemoryPool(MemoryPool pool) {
+        pool.addAccounts(List.of(
+                services.statistics().queryMemory,
+                services.logReadBudget().getMemoryAccount(),
+                services.retentionBudget().getMemoryAccount(),
+                services.loaderResources().parserPool().getMemoryAccount(),
+                services.loaderResources().sharedContexts().getMemoryAccount()));
     }
 
     public EngineStatistics getStatistics() {

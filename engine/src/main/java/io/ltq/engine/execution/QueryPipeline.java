@@ -89,6 +89,7 @@ final class QueryPipeline {
     private final EvaluationDeadline guardDeadline;
     private final boolean hasPinnedDocuments;
     private final EngineConfig config;
+    private final EngineStatistics statistics;
     /** If so, new rows wait for the end, at which it is known whether the logged rows belong to the same answer. */
     private final boolean isLogOutdated;
 
@@ -112,6 +113,7 @@ final class QueryPipeline {
         context.state().publishDelays(delays);
         timings = context.timings();
         config = services.config();
+        statistics = services.statistics();
         dictionary = logged.dictionary();
         PreparedQuery query = context.query();
         evaluator =
@@ -448,9 +450,14 @@ final class QueryPipeline {
                 + traversal.getDocumentBytes()
                 + evaluator.getRetainedBytes()
                 + context.state().getRows().getRetainedBytes();
-        return isOutgrowingLimit(bytes, config.maxQueryMemoryBytes())
+        EngineConfig limits = config.scaleQueryLimits(Math.min(
+                traversal.getDocuments().getSize(), context.query().getRequest().maxDocuments()));
+        // A query exceeds the ordinary limit only with memory that the others leave, so that none fails for it.
+        long availableBytes = Math.max(
+                config.maxQueryMemoryBytes(), config.maxTotalMemoryBytes() - statistics.getRetainedBytes() + bytes);
+        return isOutgrowingLimit(bytes, Math.min(availableBytes, limits.maxQueryMemoryBytes()))
                 || isOutgrowingLimit(
-                        context.state().getCpuNanos(), config.maxQueryCpuTime().toNanos());
+                        context.state().getCpuNanos(), limits.maxQueryCpuTime().toNanos());
     }
 
     private boolean isOutgrowingLimit(long usage, long limit) {

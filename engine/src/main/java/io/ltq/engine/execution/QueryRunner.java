@@ -204,7 +204,8 @@ final class QueryRunner implements QueryState.Control {
             commitEnding(running.buildEnding(services.getTimeSource().getEpochMillis()));
             return false;
         }
-        account.checkLimits(state.getRows().getRetainedBytes());
+        account.checkLimits(
+                state.getRows().getRetainedBytes(), state.getRequest().maxDocuments());
         if (!hasWork) {
             running.resizePermit(state.getRetainedBytes() + BYTES_PER_PENDING_DOCUMENT * snapshot.pendingCount());
         }

@@ -63,18 +63,19 @@ final class ResourceAccount {
     }
 
     /** Throws {@link LtqException} if the recorded usage, of which {@code rowBytes} hold rows, exceeds a limit. */
-    void checkLimits(long rowBytes) {
-        long maxRowBytes = config.getMaxRowBytes();
+    void checkLimits(long rowBytes, int maxDocuments) {
+        EngineConfig limits = config.scaleQueryLimits(Math.min(maxDocuments, snapshot.urlCount()));
+        long maxRowBytes = limits.getMaxRowBytes();
         if (rowBytes > maxRowBytes) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
                     "the query's rows need more than " + maxRowBytes
                             + " bytes of memory; look for a cross product, or add a LIMIT");
         }
-        if (retainedBytes - restorationBytes > config.maxQueryMemoryBytes()) {
+        if (retainedBytes - restorationBytes > limits.maxQueryMemoryBytes()) {
             throw new LtqException(
                     ErrorCode.MEMORY_LIMIT_EXCEEDED,
-                    "the query needs more than " + config.maxQueryMemoryBytes()
+                    "the query needs more than " + limits.maxQueryMemoryBytes()
                             + " bytes of memory; look for a cross product, or lower maxDocuments");
         }
         if (statistics.getRetainedBytes() > config.maxTotalMemoryBytes()) {
@@ -86,10 +87,10 @@ final class ResourceAccount {
                                 + " bytes of memory, and this one, with " + retainedBytes + ", is among the largest");
             }
         }
-        if (snapshot.cpuNanos() > config.maxQueryCpuTime().toNanos()) {
+        if (snapshot.cpuNanos() > limits.maxQueryCpuTime().toNanos()) {
             throw new LtqException(
                     ErrorCode.CPU_LIMIT_EXCEEDED,
-                    "the query needs more than " + config.maxQueryCpuTime().toMillis() + " ms of CPU time");
+                    "the query needs more than " + limits.maxQueryCpuTime().toMillis() + " ms of CPU time");
         }
     }
 
@@ -110,7 +111,7 @@ final class ResourceAccount {
 
     private void setRetainedBytes(long byteCount) {
         if (resumedEntry == null) {
-            statistics.retainedBytes.addAndGet(byteCount - retainedBytes);
+            statistics.queryMemory.addUsage(byteCount - retainedBytes);
         } else {
             resumedQueries.recordUsage(resumedEntry, byteCount, restorationBytes);
         }

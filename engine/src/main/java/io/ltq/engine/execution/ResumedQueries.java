@@ -60,7 +60,7 @@ final class ResumedQueries {
 
     /** Updates {@code entry} and the node's total together. {@code restorationBytes} is a part of {@code retainedBytes}. */
     synchronized void recordUsage(Entry entry, long retainedBytes, long restorationBytes) {
-        statistics.retainedBytes.addAndGet(retainedBytes - entry.retainedBytes);
+        statistics.queryMemory.addUsage(retainedBytes - entry.retainedBytes);
         entry.retainedBytes = retainedBytes;
         entry.restorationBytes = restorationBytes;
     }

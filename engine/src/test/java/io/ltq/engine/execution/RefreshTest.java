@@ -10,6 +10,8 @@ import io.ltq.api.QueryPriority;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
 import io.ltq.api.Reason;
+import io.ltq.engine.memory.MemoryAccount;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
@@ -279,6 +281,25 @@ class RefreshTest {
                 .isZero();
         assertThat(listReusedPaths(refreshQuery(first, createRequest().setReuseSeconds(10))))
                 .isEmpty();
+    }
+
+    @Test
+    void dropsRetainedDocumentsForWorkingMemory() {
+        MemoryPool pool = MemoryPool.ofHeap();
+        MemoryAccount bodies = MemoryAccount.ofWorkingMemory("bodies", 0, Long.MAX_VALUE);
+        pool.addAccounts(List.of(bodies));
+        simulation.getEngine().joinMemoryPool(pool);
+        QueryHandle first = simulation.runQuery(createRequest());
+
+        bodies.addUsage(Runtime.getRuntime().maxMemory());
+        assertThat(simulation.getEngine().getStatistics().getRetainedDocumentBytes())
+                .isZero();
+
+        bodies.addUsage(-bodies.getUsedBytes());
+        QueryHandle second = refreshQuery(first, createRequest().setReuseSeconds(10));
+        assertThat(listReusedPaths(second)).isEmpty();
+        assertThat(listReusedPaths(refreshQuery(second, createRequest().setReuseSeconds(10))))
+                .hasSize(3);
     }
 
     @Test

@@ -174,7 +174,7 @@ class JsonLdTest {
                         toJson("{'@context': 'terms'}").getBytes(UTF_8)));
         SourceDocument source = new SourceDocument(
                 ParsedGraph.BASE, MEDIA_TYPE, toJson("{'@context': '/old'}").getBytes(UTF_8));
-        assertThat(ParsedGraph.parseSource(source, new JsonLdContexts(contexts::get))
+        assertThat(ParsedGraph.parseSource(source, new JsonLdContexts(contexts::get, null))
                         .result())
                 .isEqualTo(new ParseResult.NeedsContext("https://pod.example/v2/terms", "line 1, column 14"));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.SharedContexts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +21,9 @@ record ParsedGraph(ParseResult result, Graph graph) {
     static final String BASE = "https://pod.example/posts/2027/1?page=2";
     static final JsonLdContexts NO_CONTEXTS = JsonLdContexts.createWithoutRemoteContexts();
 
+    /** All tests use one cache, as the queries of a node do. */
+    private static final SharedContexts SHARED_CONTEXTS = new SharedContexts(16 << 20);
+
     private static final ParseBudget UNLIMITED = new ParseBudget(Long.MAX_VALUE, Long.MAX_VALUE, () -> 0, () -> false);
 
     static ParsedGraph parseText(String contentType, String text) {
@@ -33,10 +37,12 @@ record ParsedGraph(ParseResult result, Graph graph) {
 
     /** Returns contexts whose bodies {@code textByUrl} gives. */
     static JsonLdContexts createContexts(Function<String, @Nullable String> textByUrl) {
-        return new JsonLdContexts(url -> {
-            String text = textByUrl.apply(url);
-            return text == null ? null : new JsonLdContexts.RemoteContext(url, text.getBytes(UTF_8));
-        });
+        return new JsonLdContexts(
+                url -> {
+                    String text = textByUrl.apply(url);
+                    return text == null ? null : new JsonLdContexts.RemoteContext(url, text.getBytes(UTF_8));
+                },
+                SHARED_CONTEXTS);
     }
 
     /** Appends the term ids of {@code source} to {@code triples}. */

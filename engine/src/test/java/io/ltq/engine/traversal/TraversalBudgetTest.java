@@ -2,6 +2,7 @@ package io.ltq.engine.traversal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.Completeness;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.Reachability;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class TraversalBudgetTest {
@@ -86,6 +88,28 @@ class TraversalBudgetTest {
 
         assertThat(Simulation.getEnd(query).reasons()).containsOnlyKeys(Reason.MAX_DOCUMENTS);
         assertThat(Simulation.getEnd(query).counts().get(Outcome.READ)).isGreaterThan(2_000);
+    }
+
+    /** The documents need more than the 24 MiB of an ordinary query. */
+    @ParameterizedTest
+    @CsvSource({"1024, COMPLETE", "32, PARTIAL"})
+    void raisesMemoryLimitWithDocumentsWhileNodeHasRoom(long totalMebibytes, Completeness expectedStatus) {
+        Simulation limited = new Simulation(new EngineConfig(
+                24L << 20, totalMebibytes << 20, Duration.ofMinutes(1), 1L << 30, LinkPriority.FAIR_SHARE));
+        limited.getWeb().setDelayMillis(path -> Math.floorMod(path.hashCode(), 200));
+        limited.getWeb()
+                .setGenerator(path -> SimulatedWeb.createTurtle(
+                        path.contains("/")
+                                ? "<" + path + "> :text 1 ."
+                                : createLinks(path, path.equals("me") ? "list" : path + "/", 400)));
+        QueryHandle query = limited.startQuery(
+                Simulation.createRequest("SELECT (COUNT(*) AS ?count) { <me> :item/:item/:text ?text }")
+                        .setMaxDocuments(400_000),
+                limited.createLog());
+
+        limited.awaitResult(query.getStopFuture());
+
+        assertThat(Simulation.getEnd(query).status()).isEqualTo(expectedStatus);
     }
 
     @Test

@@ -1,18 +1,19 @@
 package io.ltq.fetch.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
+import io.ltq.engine.memory.MemoryAccount;
 
 /** The bound on the bytes of all event loops' {@link ResponseCache}s. A loop may use what the others leave. Thread-safe. */
 public final class CacheBudget {
-    private final long maxBytes;
+    private final MemoryAccount memory;
     private final int cacheCount;
-    private final long fairShareBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
 
     public CacheBudget(long maxBytes, int cacheCount) {
-        this.maxBytes = maxBytes;
+        memory = MemoryAccount.ofCache("responses", maxBytes);
         this.cacheCount = cacheCount;
-        fairShareBytes = maxBytes / cacheCount;
+    }
+
+    public MemoryAccount getMemoryAccount() {
+        return memory;
     }
 
     public int getCacheCount() {
@@ -20,19 +21,19 @@ public final class CacheBudget {
     }
 
     public long getUsedBytes() {
-        return usedBytes.get();
+        return memory.getUsedBytes();
     }
 
     boolean canHold(long entryBytes) {
-        return entryBytes <= maxBytes;
+        return entryBytes <= memory.getLimitBytes();
     }
 
     void addBytes(long byteCount) {
-        usedBytes.addAndGet(byteCount);
+        memory.addUsage(byteCount);
     }
 
     /** Returns whether a cache of {@code ownBytes} must evict. While the bound is exceeded, at least one must. */
     boolean requiresEviction(long ownBytes) {
-        return ownBytes > fairShareBytes && usedBytes.get() > maxBytes;
+        return !memory.hasRoom(0) && ownBytes > memory.getLimitBytes() / cacheCount;
     }
 }

@@ -1,6 +1,8 @@
 package io.ltq.fetch.http;
 
+import io.ltq.engine.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.List;
 
 /**
  * The heap for the large bodies in transfer: one limit for windows that are reserved before a server may fill them, and an equal one
@@ -12,30 +14,34 @@ final class BodyBudget {
     private static final int MAX_HEADROOM_FACTOR = 16;
 
     private final Object2LongOpenHashMap<String> windowBytesByUser = new Object2LongOpenHashMap<>();
-    private long freeWindowBytes;
-    private long freeArrivalBytes;
+    private final MemoryAccount windows;
+    private final MemoryAccount arrivals;
     private boolean exemptionTaken;
 
     BodyBudget(long limitBytes) {
-        freeWindowBytes = limitBytes;
-        freeArrivalBytes = limitBytes;
+        windows = MemoryAccount.ofWorkingMemory("transfer_windows", limitBytes / 4, limitBytes);
+        arrivals = MemoryAccount.ofWorkingMemory("transfer_arrivals", limitBytes / 4, limitBytes);
+    }
+
+    List<MemoryAccount> listMemoryAccounts() {
+        return List.of(windows, arrivals);
     }
 
     /** Raises one body's window from {@code heldBytes} to {@code targetBytes}. */
     synchronized boolean tryReserveWindow(String user, long heldBytes, long targetBytes) {
         long increment = targetBytes - heldBytes;
         long headroomBytes = Math.min(windowBytesByUser.getLong(user) + increment, MAX_HEADROOM_FACTOR * targetBytes);
-        if (freeWindowBytes - increment < headroomBytes) {
+        if (!windows.hasRoom(increment + headroomBytes)) {
             return false;
         }
-        freeWindowBytes -= increment;
+        windows.addUsage(increment);
         windowBytesByUser.addTo(user, increment);
         return true;
     }
 
     synchronized boolean tryReserveArrived(long byteCount) {
-        boolean available = freeArrivalBytes >= byteCount;
-        freeArrivalBytes -= available ? byteCount : 0;
+        boolean available = arrivals.hasRoom(byteCount);
+        arrivals.addUsage(available ? byteCount : 0);
         return available;
     }
 
@@ -46,8 +52,8 @@ final class BodyBudget {
     }
 
     synchronized void releaseBody(String user, long windowBytes, long arrivedBytes, boolean exempt) {
-        freeWindowBytes += windowBytes;
-        freeArrivalBytes += arrivedBytes;
+        windows.addUsage(-windowBytes);
+        arrivals.addUsage(-arrivedBytes);
         exemptionTaken &= !exempt;
         if (windowBytes > 0 && windowBytesByUser.addTo(user, -windowBytes) == windowBytes) {
             windowBytesByUser.removeLong(user);

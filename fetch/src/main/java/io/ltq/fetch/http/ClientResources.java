@@ -1,8 +1,10 @@
 package io.ltq.fetch.http;
 
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.fetch.BacklogExtent;
 import io.ltq.fetch.FetchConfig;
 import io.ltq.fetch.http.congestion.PoolBacklog;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +26,10 @@ public final class ClientResources {
         bodyBudgetBytes =
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12);
         bodyBudget = new BodyBudget(bodyBudgetBytes);
+    }
+
+    public List<MemoryAccount> listMemoryAccounts() {
+        return bodyBudget.listMemoryAccounts();
     }
 
     /** Returns the number of connections that are open or being established. */

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
 import io.ltq.cluster.log.QueryLogStore.LogWriter;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.spi.TimeSource;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ public final class LocalQueries {
     }
 
     private final Duration retention;
-    private final long maxEndedBytes;
+    private final MemoryAccount memory;
     private final TimeSource time;
 
     private final Map<String, QueryLocation.Local> runningQueries = new HashMap<>();
@@ -54,7 +55,7 @@ public final class LocalQueries {
 
     public LocalQueries(Duration retention, long maxEndedBytes, TimeSource time) {
         this.retention = retention;
-        this.maxEndedBytes = maxEndedBytes;
+        memory = MemoryAccount.ofCache("ended_queries", maxEndedBytes);
         this.time = time;
         endNanosById = Caffeine.newBuilder()
                 .expireAfterWrite(retention.plus(retention.dividedBy(10)).plus(LOG_AGE_MARGIN))
@@ -68,6 +69,10 @@ public final class LocalQueries {
         return runningQueries.values().stream().map(QueryLocation.Local::query).toList();
     }
 
+    public MemoryAccount getMemoryAccount() {
+        return memory;
+    }
+
     public synchronized long getEndedBytes() {
         return endedBytes;
     }
@@ -79,7 +84,7 @@ public final class LocalQueries {
         for (Iterator<EndedQuery> iterator = endedQueries.values().iterator(); iterator.hasNext(); ) {
             EndedQuery oldest = iterator.next();
             boolean exceedsBound =
-                    endedBytes > maxEndedBytes && nowNanos - oldest.addedAtNanos() >= MIN_RESIDENCE_NANOS;
+                    endedBytes > memory.getLimitBytes() && nowNanos - oldest.addedAtNanos() >= MIN_RESIDENCE_NANOS;
             if (!exceedsBound && !oldest.isExpired(nowNanos)) {
                 return;
             }

@@ -1,5 +1,6 @@
 package io.ltq.server.http;
 
+import io.ltq.engine.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Beyond the limit, slow connections close, the largest first. If that does not suffice, a further object is refused, so
  * that no fast reader is cut for a later one. If the excess is no new object, the connection with the most unsent bytes
- * closes. One connection alone is never closed or refused. Decoded rows have a {@link RowBudget} of the same size. Confined to its event loop.
+ * closes. One connection alone is never closed or refused. Decoded rows have a {@link RowBudget}. Confined to its event loop.
  */
 final class ResponseBudget {
     private static final int ALLOWANCE_BYTES = 4 * ResponsePump.CHUNK_BYTES;
@@ -36,7 +37,7 @@ final class ResponseBudget {
         }
     }
 
-    private final long maxBytes;
+    private final MemoryAccount memory;
     private final Runnable evictionListener;
     private final LongSupplier nanoClock;
     private final RowBudget rows;
@@ -45,13 +46,11 @@ final class ResponseBudget {
     /** The connections that hold more than their allowance, oldest first. */
     private final Set<Connection> largeConnections = new LinkedHashSet<>();
 
-    private long usedBytes;
-
-    ResponseBudget(long maxBytes, Runnable evictionListener, LongSupplier nanoClock) {
-        this.maxBytes = maxBytes;
+    ResponseBudget(MemoryAccount memory, MemoryAccount rowMemory, Runnable evictionListener, LongSupplier nanoClock) {
+        this.memory = memory;
         this.evictionListener = evictionListener;
         this.nanoClock = nanoClock;
-        rows = new RowBudget(maxBytes, nanoClock);
+        rows = new RowBudget(rowMemory, nanoClock);
     }
 
     /** {@code sentBytes} returns the running total of the bytes that the client has been sent. */
@@ -60,7 +59,7 @@ final class ResponseBudget {
     }
 
     private boolean isExceeded() {
-        return usedBytes > maxBytes && largeConnections.size() > 1;
+        return !memory.hasRoom(0) && largeConnections.size() > 1;
     }
 
     private void evictSlowConnections() {
@@ -117,7 +116,7 @@ final class ResponseBudget {
             }
             HeldObject held = heldObjects.computeIfAbsent(object, key -> new HeldObject(key, byteCount));
             boolean isNew = held.holderCount++ == 0;
-            usedBytes += isNew ? held.byteCount : 0;
+            memory.addUsage(isNew ? held.byteCount : 0);
             objects.add(held);
             updateMembership();
             evictSlowConnections();
@@ -147,7 +146,7 @@ final class ResponseBudget {
         private void releaseObject(HeldObject held) {
             if (objects.remove(held) && --held.holderCount == 0) {
                 heldObjects.remove(held.object);
-                usedBytes -= held.byteCount;
+                memory.addUsage(-held.byteCount);
             }
             updateMembership();
         }
@@ -156,7 +155,7 @@ final class ResponseBudget {
             long earlierExcess = getExcessBytes();
             ownBytes += byteCount;
             if (getExcessBytes() != earlierExcess) {
-                usedBytes += getExcessBytes() - earlierExcess;
+                memory.addUsage(getExcessBytes() - earlierExcess);
                 updateMembership();
             }
         }
@@ -191,7 +190,7 @@ final class ResponseBudget {
         }
 
         private void evictConnection() {
-            usedBytes -= getExcessBytes();
+            memory.addUsage(-getExcessBytes());
             isEvicted = true;
             List.copyOf(objects).forEach(this::releaseObject);
             largeConnections.remove(this);

@@ -1,6 +1,8 @@
 package io.ltq.server.http;
 
 import com.google.common.base.Suppliers;
+import io.ltq.engine.memory.MemoryAccount;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.server.http.ResponseBudget.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,9 +14,11 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.vertx.core.Future;
 import io.vertx.ext.web.RoutingContext;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that responses hold for their clients: unsent bytes, the ended queries that they keep from being
@@ -79,9 +83,24 @@ public final class ResponseLimiter {
     @SuppressWarnings("ThreadLocalUsage") // The event loops end with the server that owns this limiter.
     private final ThreadLocal<ResponseBudget> budgets;
 
-    public ResponseLimiter(long maxBytesPerLoop, Runnable evictionListener) {
-        budgets =
-                ThreadLocal.withInitial(() -> new ResponseBudget(maxBytesPerLoop, evictionListener, System::nanoTime));
+    private volatile @Nullable MemoryPool memoryPool;
+
+    public ResponseLimiter(long maxBytesPerLoop, int loopCount, Runnable evictionListener) {
+        budgets = ThreadLocal.withInitial(() -> {
+            long guaranteedBytes = maxBytesPerLoop / 4 / loopCount;
+            MemoryAccount unsent = MemoryAccount.ofWorkingMemory("unsent_responses", guaranteedBytes, maxBytesPerLoop);
+            MemoryAccount rows = MemoryAccount.ofWorkingMemory("decoded_rows", guaranteedBytes, maxBytesPerLoop);
+            MemoryPool pool = memoryPool;
+            if (pool != null) {
+                pool.addAccounts(List.of(unsent, rows));
+            }
+            return new ResponseBudget(unsent, rows, evictionListener, System::nanoTime);
+        });
+    }
+
+    /** Must precede the first connection. */
+    public void joinMemoryPool(MemoryPool pool) {
+        memoryPool = pool;
     }
 
     /** Skips the handlers that would wait for the client, and fails the pending writes at once. */

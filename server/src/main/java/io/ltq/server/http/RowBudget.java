@@ -1,5 +1,6 @@
 package io.ltq.server.http;
 
+import io.ltq.engine.memory.MemoryAccount;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -35,14 +36,13 @@ final class RowBudget {
         }
     }
 
-    private final long maxBytes;
+    private final MemoryAccount memory;
     private final LongSupplier nanoClock;
     private final Set<Row> rows = new LinkedHashSet<>();
     private final IdentityHashMap<Object, Integer> holderCounts = new IdentityHashMap<>();
-    private long usedBytes;
 
-    RowBudget(long maxBytes, LongSupplier nanoClock) {
-        this.maxBytes = maxBytes;
+    RowBudget(MemoryAccount memory, LongSupplier nanoClock) {
+        this.memory = memory;
         this.nanoClock = nanoClock;
     }
 
@@ -50,9 +50,9 @@ final class RowBudget {
     Runnable chargeRow(Map<Object, Long> bytesByObject, LongSupplier sentBytes, Runnable evictionAction) {
         Row row = new Row(bytesByObject, sentBytes, evictionAction);
         rows.add(row);
-        bytesByObject.forEach(
-                (object, byteCount) -> usedBytes += holderCounts.merge(object, 1, Integer::sum) == 1 ? byteCount : 0);
-        while (usedBytes > maxBytes && rows.size() > 1) {
+        bytesByObject.forEach((object, byteCount) ->
+                memory.addUsage(holderCounts.merge(object, 1, Integer::sum) == 1 ? byteCount : 0));
+        while (!memory.hasRoom(0) && rows.size() > 1) {
             long nowNanos = nanoClock.getAsLong();
             Row slowest =
                     Collections.min(rows, Comparator.comparingDouble(other -> other.estimateBytesPerSecond(nowNanos)));
@@ -67,7 +67,7 @@ final class RowBudget {
             row.bytesByObject.forEach((object, byteCount) -> {
                 if (holderCounts.merge(object, -1, Integer::sum) == 0) {
                     holderCounts.remove(object);
-                    usedBytes -= byteCount;
+                    memory.addUsage(-byteCount);
                 }
             });
         }

@@ -2,6 +2,7 @@ package io.ltq.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.engine.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,10 @@ class ResponseBudgetTest {
     private final List<String> closedNames = new ArrayList<>();
     private long nowSeconds;
     private final ResponseBudget budget = new ResponseBudget(
-            100 * MIB, () -> {}, () -> Duration.ofSeconds(nowSeconds).toNanos());
+            MemoryAccount.ofWorkingMemory("unsent", 0, 100 * MIB),
+            MemoryAccount.ofWorkingMemory("rows", 0, 100 * MIB),
+            () -> {},
+            () -> Duration.ofSeconds(nowSeconds).toNanos());
 
     @Test
     void countsSharedQueryOnce() {

@@ -60,7 +60,7 @@ class StalledReaderTest {
     /** The reader frees less than a third of a large send buffer, and so causes no event. */
     @Test
     void completesWritesForSlowReader() throws IOException {
-        ResponseLimiter limiter = new ResponseLimiter(Long.MAX_VALUE, () -> {});
+        ResponseLimiter limiter = new ResponseLimiter(Long.MAX_VALUE, 1, () -> {});
         int port = startServer(new HttpServerOptions().setSendBufferSize(1 << 20), call -> {
             limiter.trackChannel(((ConnectionBase) call.getRequest().connection()).channel());
             return pumpChunks(call, Integer.MAX_VALUE);

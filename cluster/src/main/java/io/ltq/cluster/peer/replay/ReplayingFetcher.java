@@ -10,6 +10,7 @@ import com.google.common.primitives.Ints;
 import io.ltq.cluster.peer.LocalFetcher;
 import io.ltq.cluster.peer.PeerCounter;
 import io.ltq.cluster.peer.transport.PeerCounters;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchListener;
 import io.ltq.engine.spi.FetchPriority;
@@ -29,6 +30,7 @@ public final class ReplayingFetcher implements LocalFetcher {
 
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+    private final MemoryAccount memory = MemoryAccount.ofCache("replayable_results", MAX_BYTES);
     private final LocalFetcher delegate;
     private final PeerCounters counters;
     private final Cache<Long, RetainedSession> sessionsByQueryHash;
@@ -47,13 +49,18 @@ public final class ReplayingFetcher implements LocalFetcher {
                 .build();
     }
 
+    public MemoryAccount getMemoryAccount() {
+        return memory;
+    }
+
     /** Keeps {@code session} for a query's lifetime, and then closes it. */
     public void retainSession(RetainedSession session) {
         sessionsByQueryHash.put(session.getContext().queryHash(), session);
     }
 
-    /** Closes the sessions that have expired. To be called periodically. */
+    /** Closes the sessions that have expired or exceed the memory limit. To be called periodically. */
     public void closeExpiredSessions() {
+        sessionsByQueryHash.policy().eviction().orElseThrow().setMaximum(memory.getLimitBytes());
         sessionsByQueryHash.cleanUp();
     }
 

@@ -43,6 +43,14 @@ final class ActiveContext {
     /** Whether the URL of the document that was being parsed is part of this context. */
     boolean isDocumentSpecific;
 
+    /** The size with all parents if this is in the {@link SharedContexts}, and otherwise 0. */
+    long sharedBytes;
+
+    /** Returns whether other queries can have this instance, and so apply their contexts to it. */
+    boolean isShared() {
+        return sharedBytes > 0 || equals(INITIAL);
+    }
+
     /** Returns an equal context that may be modified. */
     ActiveContext createChild() {
         ActiveContext child = new ActiveContext();

@@ -14,6 +14,8 @@ import io.ltq.engine.rdf.TermBuffer;
 import io.ltq.engine.rdf.TripleCollector;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts.ContextKey;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts.RemoteContext;
+import io.ltq.engine.rdf.jsonld.SharedContexts.Dependency;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The Context Processing algorithm for one document. Each result is cached by its inputs: for all of the query's
- * documents, or for this one alone if computing it used the document's URL. Confined to one thread.
+ * documents, or for this one alone if computing it used the document's URL. A remote context is also kept for other queries, in the
+ * {@link SharedContexts}. Confined to one thread.
  */
 final class ContextProcessor {
     /** Why a context is applied, which decides whether it may redefine protected terms and whether it propagates. */
@@ -45,8 +48,11 @@ final class ContextProcessor {
     private final BaseIri documentBase;
     private final Map<ContextKey, ActiveContext> documentSpecificContexts = new HashMap<>();
     private final Set<String> readUrls = new HashSet<>();
+    /** The remote contexts that were read, in order, since the outermost one began. */
+    private final List<Dependency> dependencies = new ArrayList<>();
 
     private int documentUrlUseCount;
+    private int contextUrlUseCount;
     private int remoteDepth;
     /** The memory of the contexts that were compiled and are not yet in a cache. */
     private long uncachedBytes;
@@ -152,8 +158,11 @@ final class ContextProcessor {
             } else if (item.isTextual()) {
                 ActiveContext parent = result;
                 String itemUrl = resolveUrl(item.textValue(), url);
-                result = computeIfAbsent(
-                        new ContextKey(parent, itemUrl, scope), () -> applyRemote(parent, itemUrl, scope));
+                // The query's cache would hide the dependencies from the enclosing remote context.
+                result = remoteDepth > 0
+                        ? applyRemote(parent, itemUrl, scope)
+                        : computeIfAbsent(
+                                new ContextKey(parent, itemUrl, scope), () -> applyRemote(parent, itemUrl, scope));
             } else if (item instanceof ObjectNode definitions) {
                 result = applyDefinitions(result, mergeImport(definitions, url), url, scope);
             } else {
@@ -180,19 +189,70 @@ final class ContextProcessor {
         if (++remoteDepth > MAX_REMOTE_DEPTH) {
             throw ofSyntaxError("remote contexts form a cycle, or a chain of more than " + MAX_REMOTE_DEPTH);
         }
-        ActiveContext result = readRemote(url, remote -> applyContext(active, remote.local(), remote.url(), scope));
-        remoteDepth--;
+        RemoteContext remote = requireRemote(url);
+        SharedContexts shared = active.isShared() ? contexts.getSharedContexts() : null;
+        Supplier<ActiveContext> compilation =
+                () -> readRemote(url, remote, local -> applyContext(active, local, remote.url(), scope));
+        ActiveContext result = shared == null
+                ? compilation.get()
+                : computeShared(shared, new SharedContexts.Key(active, remote.id(), remote.url(), scope), compilation);
+        if (--remoteDepth == 0) {
+            dependencies.clear();
+        }
         return result;
     }
 
-    private record RemoteValue(String url, JsonNode local) {}
+    /** Pods often have equal contexts under different URLs, so an entry is filed without its URL where possible. */
+    private ActiveContext computeShared(
+            SharedContexts shared, SharedContexts.Key urlKey, Supplier<ActiveContext> compilation) {
+        SharedContexts.Key bodyKey = new SharedContexts.Key(urlKey.parent(), urlKey.body(), null, urlKey.scope());
+        int initialDependencyCount = dependencies.size();
+        int initialContextUrlUseCount = contextUrlUseCount;
+        SharedContexts.Entry entry = shared.findEntry(bodyKey);
+        if (entry == null) {
+            entry = shared.findEntry(urlKey);
+            contextUrlUseCount += entry == null ? 0 : 1;
+        }
+        if (entry != null && entry.dependencies().stream().allMatch(this::isCurrent)) {
+            uncachedBytes += contexts.chargeEntry(entry);
+            return entry.context();
+        }
+        dependencies.subList(initialDependencyCount, dependencies.size()).clear();
+        int initialDocumentUrlUseCount = documentUrlUseCount;
+        long initialBytes = uncachedBytes;
+        ActiveContext context = compilation.get();
+        if (documentUrlUseCount == initialDocumentUrlUseCount) {
+            List<Dependency> ownDependencies =
+                    List.copyOf(dependencies.subList(initialDependencyCount, dependencies.size()));
+            long byteCount = uncachedBytes - initialBytes + (long) BYTES_PER_CACHE_ENTRY * (2 + ownDependencies.size());
+            if (!context.isShared()) {
+                context.sharedBytes = byteCount + urlKey.parent().sharedBytes;
+            }
+            shared.addEntry(
+                    contextUrlUseCount == initialContextUrlUseCount ? bodyKey : urlKey,
+                    new SharedContexts.Entry(context, ownDependencies, byteCount));
+        }
+        return context;
+    }
 
-    /** Passes the {@code @context} of the document at {@code url} to {@code reader}, and names the URL in any error. */
-    private <T> T readRemote(String url, Function<RemoteValue, T> reader) {
+    /** Given that the earlier dependencies are current, compiling would ask for this one too. */
+    private boolean isCurrent(Dependency dependency) {
+        RemoteContext remote = requireRemote(dependency.reference());
+        return remote.id().equals(dependency.body()) && remote.url().equals(dependency.url());
+    }
+
+    private RemoteContext requireRemote(String url) {
+        collector.chargeWork(WORK_PER_CACHE_LOOKUP);
         RemoteContext remote = contexts.findRemoteContext(url);
         if (remote == null) {
             throw new ParseAbortedException(new ParseResult.NeedsContext(url, ""));
         }
+        dependencies.add(new Dependency(url, remote.url(), remote.id()));
+        return remote;
+    }
+
+    /** Passes the {@code @context} of the document at {@code url} to {@code reader}, and names the URL in any error. */
+    private <T> T readRemote(String url, RemoteContext remote, Function<JsonNode, T> reader) {
         if (readUrls.add(url)) {
             collector.addInput(remote.body().length);
         }
@@ -204,7 +264,7 @@ final class ContextProcessor {
             if (token == JsonTape.NO_TOKEN) {
                 throw ofSyntaxError("expected an object with @context");
             }
-            return reader.apply(new RemoteValue(remote.url(), readTree(remoteTape, token)));
+            return reader.apply(readTree(remoteTape, token));
         } catch (ParseAbortedException e) {
             throw e.getResult() instanceof ParseResult.Malformed error
                     ? ofSyntaxError("in the JSON-LD context " + url + ": " + error.detail())
@@ -220,8 +280,9 @@ final class ContextProcessor {
         if (!reference.isTextual()) {
             throw ofSyntaxError("@import must be a URL");
         }
-        return readRemote(resolveUrl(reference.textValue(), url), remote -> {
-            if (!(remote.local() instanceof ObjectNode imported) || imported.has("@import")) {
+        String importedUrl = resolveUrl(reference.textValue(), url);
+        return readRemote(importedUrl, requireRemote(importedUrl), local -> {
+            if (!(local instanceof ObjectNode imported) || imported.has("@import")) {
                 throw ofSyntaxError("an imported context must be one object without @import");
             }
             ObjectNode merged = JsonNodeFactory.instance.objectNode().setAll(imported);
@@ -253,6 +314,8 @@ final class ContextProcessor {
         new TermDefiner(this, result, local, url, scope == Scope.PROPERTY).defineTerms();
         for (JsonNode definition : local) {
             if (definition.has("@context")) {
+                // The term keeps the URL, against which its scoped context resolves references.
+                contextUrlUseCount++;
                 checkScopedContext(result, definition.get("@context"), url);
             }
         }
@@ -319,8 +382,9 @@ final class ContextProcessor {
     /** Returns the URL of a context without its fragment. */
     private String resolveUrl(String reference, @Nullable String baseUrl) {
         byte[] bytes = reference.getBytes(UTF_8);
-        if (baseUrl == null && !BaseIri.isAbsolute(bytes, 0, bytes.length)) {
-            documentUrlUseCount++;
+        if (!BaseIri.isAbsolute(bytes, 0, bytes.length)) {
+            documentUrlUseCount += baseUrl == null ? 1 : 0;
+            contextUrlUseCount++;
         }
         byte[] url = resolveReference(bytes, baseUrl == null ? documentBase : new BaseIri(baseUrl.getBytes(UTF_8)));
         chargeBytes(url.length);

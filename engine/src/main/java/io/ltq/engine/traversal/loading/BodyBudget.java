@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.loading;
 
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.spi.TimeSource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -29,21 +30,23 @@ public final class BodyBudget {
 
     private record Waiter(int requestId, int byteCount, Runnable action) {}
 
-    private final long maxBytes;
+    private final MemoryAccount memory;
     private final TimeSource timeSource;
     private final IdentityHashMap<byte[], Integer> holderCounts = new IdentityHashMap<>();
     /** In the order of their turns. */
     private final Set<Account> waitingAccounts = new LinkedHashSet<>();
 
-    private long usedBytes;
-
     public BodyBudget(long maxBytes, TimeSource timeSource) {
-        this.maxBytes = maxBytes;
+        memory = MemoryAccount.ofWorkingMemory("bodies", maxBytes / 4, maxBytes);
         this.timeSource = timeSource;
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
+    public MemoryAccount getMemoryAccount() {
+        return memory;
+    }
+
+    public long getUsedBytes() {
+        return memory.getUsedBytes();
     }
 
     public Account openAccount() {
@@ -63,7 +66,7 @@ public final class BodyBudget {
             }
             accounts.remove();
             account.waiters.remove();
-            usedBytes += waiter.byteCount();
+            memory.addUsage(waiter.byteCount());
             account.addHold(waiter.requestId(), new Hold(null, waiter.byteCount()));
             if (!account.waiters.isEmpty()) {
                 waitingAccounts.add(account);
@@ -74,7 +77,7 @@ public final class BodyBudget {
     }
 
     private boolean hasNodeRoom(int byteCount) {
-        return usedBytes == 0 || usedBytes + byteCount <= maxBytes;
+        return memory.getUsedBytes() == 0 || memory.hasRoom(byteCount);
     }
 
     /** The bodies of one query, by request id. */
@@ -96,7 +99,7 @@ public final class BodyBudget {
                 }
                 removeHold(requestId);
                 boolean isFirstHolder = holderCounts.merge(body, 1, Integer::sum) == 1;
-                usedBytes += isFirstHolder ? body.length : 0;
+                memory.addUsage(isFirstHolder ? body.length : 0);
                 addHold(requestId, new Hold(body, isFirstHolder ? body.length : 0));
                 return true;
             }
@@ -125,7 +128,7 @@ public final class BodyBudget {
 
         /** Returns the most that the query may hold in several bodies. */
         long getShareBytes() {
-            return maxBytes / QUERY_SHARE_DIVISOR;
+            return memory.getLimitBytes() / QUERY_SHARE_DIVISOR;
         }
 
         boolean hasHolds() {
@@ -138,7 +141,7 @@ public final class BodyBudget {
 
         /** {@code expectedBytes} is the size of the responses that the query has requested and not yet read. */
         boolean isBacklogged(long expectedBytes) {
-            return chargedBytes + expectedBytes > maxBytes / BACKLOG_DIVISOR;
+            return chargedBytes + expectedBytes > memory.getLimitBytes() / BACKLOG_DIVISOR;
         }
 
         /** Returns the time that the query has lost because other queries held space of its share that it needed. */
@@ -184,10 +187,10 @@ public final class BodyBudget {
                 return false;
             }
             if (hold.body() == null) {
-                usedBytes -= hold.chargedBytes();
+                memory.addUsage(-hold.chargedBytes());
             } else if (holderCounts.merge(hold.body(), -1, Integer::sum) == 0) {
                 holderCounts.remove(hold.body());
-                usedBytes -= hold.body().length;
+                memory.addUsage(-hold.body().length);
             }
             addCharge(-hold.chargedBytes());
             return true;
@@ -204,7 +207,9 @@ public final class BodyBudget {
             Waiter waiter = waiters.peek();
             boolean waitsForOthers = waiter != null && hasRoom(waiter.byteCount());
             waitTimer.setWaitShare(
-                    waitsForOthers ? 1 - (double) chargedBytes * QUERY_SHARE_DIVISOR / (double) maxBytes : 0);
+                    waitsForOthers
+                            ? 1 - (double) chargedBytes * QUERY_SHARE_DIVISOR / (double) memory.getLimitBytes()
+                            : 0);
         }
     }
 }

@@ -1,7 +1,9 @@
 package io.ltq.engine.traversal.loading;
 
+import io.ltq.api.Access;
 import io.ltq.api.Reason;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts;
+import io.ltq.engine.rdf.jsonld.JsonLdContexts.BodyId;
 import io.ltq.engine.rdf.jsonld.JsonLdContexts.RemoteContext;
 import io.ltq.engine.rdf.jsonld.PreloadedContexts;
 import io.ltq.engine.reachability.DocumentScope;
@@ -12,6 +14,7 @@ import io.ltq.engine.spi.Representation;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,18 +39,24 @@ final class ContextLoader {
             String contextUrl, String url, int redirectCount, CompletableFuture<Optional<String>> failure) {}
 
     private final FetchSession session;
+    private final String user;
+    private final Map<String, byte[]> bodiesByHash = new HashMap<>();
     private final List<ContextRequest> requests = new ArrayList<>();
     private final Map<String, CompletableFuture<Optional<String>>> failuresByUrl = new HashMap<>();
     private final Map<String, RemoteContext> contextsByUrl = new ConcurrentHashMap<>();
     private final JsonLdContexts contexts;
     private long retainedBytes;
 
-    ContextLoader(FetchSession session, PreloadedContexts preloaded) {
+    ContextLoader(FetchSession session, LoaderResources resources, String user) {
         this.session = session;
-        contexts = new JsonLdContexts(url -> {
-            RemoteContext fetched = contextsByUrl.get(url);
-            return fetched == null ? preloaded.findContext(url) : fetched;
-        });
+        this.user = user;
+        PreloadedContexts preloaded = resources.jsonLdContexts();
+        contexts = new JsonLdContexts(
+                url -> {
+                    RemoteContext fetched = contextsByUrl.get(url);
+                    return fetched == null ? preloaded.findContext(url) : fetched;
+                },
+                resources.sharedContexts());
     }
 
     JsonLdContexts getContexts() {
@@ -87,7 +96,7 @@ final class ContextLoader {
             // It may define other terms than the user's own version, and no manifest entry would show that.
             request.failure().complete(Optional.of(Reason.POD_RATE_LIMIT.getWireName()));
         } else if (result instanceof FetchResult.Fetched fetched) {
-            request.failure().complete(storeContext(request, fetched.body()));
+            request.failure().complete(storeContext(request, fetched));
         } else if (result instanceof FetchResult.Redirected redirect
                 && request.redirectCount() < DocumentTable.MAX_REDIRECTS) {
             sendRequest(new ContextRequest(
@@ -101,12 +110,16 @@ final class ContextLoader {
         return retainedBytes + contexts.getRetainedBytes();
     }
 
-    private Optional<String> storeContext(ContextRequest request, byte[] body) {
-        if (retainedBytes + body.length > MAX_BYTES_PER_QUERY) {
+    private Optional<String> storeContext(ContextRequest request, FetchResult.Fetched fetched) {
+        String hash = HexFormat.of().formatHex(fetched.sha256());
+        int addedBytes = bodiesByHash.containsKey(hash) ? 0 : fetched.body().length;
+        if (retainedBytes + addedBytes > MAX_BYTES_PER_QUERY) {
             return Optional.of("the query's contexts exceed the limit of " + MAX_BYTES_PER_QUERY + " bytes");
         }
-        contextsByUrl.put(request.contextUrl(), new RemoteContext(request.url(), body));
-        retainedBytes += body.length;
+        byte[] body = bodiesByHash.computeIfAbsent(hash, unused -> fetched.body());
+        BodyId id = new BodyId(hash, fetched.access() == Access.CREDENTIALED ? user : null);
+        contextsByUrl.put(request.contextUrl(), new RemoteContext(request.url(), body, id));
+        retainedBytes += addedBytes;
         return Optional.empty();
     }
 

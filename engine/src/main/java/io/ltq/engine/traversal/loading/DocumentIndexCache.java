@@ -3,6 +3,7 @@ package io.ltq.engine.traversal.loading;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.PredicateSet;
 import java.time.Duration;
@@ -32,15 +33,16 @@ final class DocumentIndexCache {
     private final Cache<IndexKey, IndexedDocument> cache;
     private final Map<IndexKey, SharedIndex> heldIndexes = new HashMap<>();
 
-    DocumentIndexCache(long maxBytes, LongSupplier nanoClock) {
+    DocumentIndexCache(MemoryAccount memory, LongSupplier nanoClock) {
         cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(maxBytes)
+                .maximumWeight(memory.getLimitBytes())
                 .weigher((IndexKey key, IndexedDocument document) -> Math.toIntExact(document.getRetainedBytes()))
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .ticker(nanoClock::getAsLong)
                 .scheduler(Scheduler.systemScheduler())
                 .build();
+        memory.limitCache(cache);
     }
 
     /** Returns the index for {@code key}, which the caller must release, or null if there is none. */

@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.rdf.jsonld.PreloadedContexts;
+import io.ltq.engine.rdf.jsonld.SharedContexts;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.TimeSource;
 
@@ -11,8 +12,10 @@ public record LoaderResources(
         ParserPool parserPool,
         ExpansionPermits permits,
         PreloadedContexts jsonLdContexts,
+        SharedContexts sharedContexts,
         TimeSource timeSource) {
     public LoaderResources withFetcher(DocumentFetcher newFetcher) {
-        return new LoaderResources(newFetcher, bodyBudget, parserPool, permits, jsonLdContexts, timeSource);
+        return new LoaderResources(
+                newFetcher, bodyBudget, parserPool, permits, jsonLdContexts, sharedContexts, timeSource);
     }
 }

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.loading;
 
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.PredicateSet;
@@ -55,6 +56,7 @@ public final class ParserPool {
     private final int threadCount;
     private final int maxTasksPerClient;
     private final long maxDocumentBytes;
+    private final MemoryAccount memory;
     private final DocumentIndexCache indexes;
     private final TimeSource timeSource;
     private final AtomicLong cpuNanos = new AtomicLong();
@@ -74,7 +76,13 @@ public final class ParserPool {
         maxTasksPerClient = Math.max(1, threadCount - 1);
         this.maxDocumentBytes = maxDocumentBytes;
         this.timeSource = timeSource;
-        indexes = new DocumentIndexCache(cacheBytes, timeSource::getNanos);
+        memory = MemoryAccount.ofCache("document_indexes", cacheBytes);
+        indexes = new DocumentIndexCache(memory, timeSource::getNanos);
+    }
+
+    /** Returns the account of the cached indexes. */
+    public MemoryAccount getMemoryAccount() {
+        return memory;
     }
 
     /** Returns the CPU time of all tasks that have ended. */

@@ -62,7 +62,7 @@ final class Requester {
         bodies = resources.bodyBudget().openAccount();
         receiver = new Receiver(this);
         session = resources.fetcher().openSession(fetchContext, receiver);
-        contexts = new ContextLoader(session, resources.jsonLdContexts());
+        contexts = new ContextLoader(session, resources, fetchContext.user());
     }
 
     FetchSession getSession() {

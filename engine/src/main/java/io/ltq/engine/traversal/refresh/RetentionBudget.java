@@ -2,10 +2,12 @@ package io.ltq.engine.traversal.refresh;
 
 import static java.util.Objects.requireNonNull;
 
+import io.ltq.engine.memory.MemoryAccount;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the retained documents of one engine, in all and per user. A query that needs room evicts the documents of
@@ -20,14 +22,17 @@ public final class RetentionBudget {
         long usedBytes;
     }
 
-    private final long maxTotalBytes;
-    private final long maxUserBytes;
+    private final MemoryAccount memory;
     private final Account total = new Account();
     private final Map<String, Account> accountsByUser = new HashMap<>();
 
     public RetentionBudget(long maxTotalBytes) {
-        this.maxTotalBytes = maxTotalBytes;
-        maxUserBytes = maxTotalBytes / TOTAL_BYTES_PER_USER_BYTE;
+        memory = MemoryAccount.ofCache("retained_documents", maxTotalBytes);
+        memory.setLimitListener(this::evictExcess);
+    }
+
+    public MemoryAccount getMemoryAccount() {
+        return memory;
     }
 
     /** Returns the empty store of a new query of {@code user}. It lasts until it is released or evicted. */
@@ -44,6 +49,8 @@ public final class RetentionBudget {
 
     /** Returns false if {@code documents} alone would exceed its user's limit. */
     synchronized boolean tryReserveBytes(RetainedDocuments documents, long byteCount) {
+        long maxTotalBytes = memory.getLimitBytes();
+        long maxUserBytes = maxTotalBytes / TOTAL_BYTES_PER_USER_BYTE;
         if (documents.getByteCount() + byteCount > maxUserBytes) {
             return false;
         }
@@ -69,11 +76,15 @@ public final class RetentionBudget {
         }
     }
 
+    private synchronized void evictExcess() {
+        evictOthers(total, memory.getLimitBytes(), null);
+    }
+
     private Account getAccount(RetainedDocuments documents) {
         return requireNonNull(accountsByUser.get(documents.getUser()));
     }
 
-    private static void evictOthers(Account account, long maxBytes, RetainedDocuments keptDocuments) {
+    private static void evictOthers(Account account, long maxBytes, @Nullable RetainedDocuments keptDocuments) {
         while (account.usedBytes > maxBytes) {
             account.queries.stream()
                     .filter(documents -> !documents.equals(keptDocuments))

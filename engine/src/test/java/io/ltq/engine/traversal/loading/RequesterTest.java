@@ -27,7 +27,13 @@ class RequesterTest {
         TermDictionary dictionary = new TermDictionary();
         Requester requester = new Requester(
                 new LoaderResources(
-                        RequesterTest::openSession, budget, null, null, PreloadedContexts.DEFAULT, TimeSource.SYSTEM),
+                        RequesterTest::openSession,
+                        budget,
+                        null,
+                        null,
+                        PreloadedContexts.DEFAULT,
+                        null,
+                        TimeSource.SYSTEM),
                 new FetchContext("user", null, 0, 0, 0, 0),
                 dictionary,
                 () -> {});

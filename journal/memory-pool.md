@@ -1,0 +1,61 @@
+# One pool for the heap
+
+## Problem
+
+Ten classes limited memory separately, and their limits added up to about 135% of an 8 GiB heap. Exhaustion was not reproduced, but
+[an earlier sum](fault-testing.md) had caused it. At the same time a query stopped near 250,000 documents, at 256 MiB, however empty the heap was.
+
+## Options
+
+These were judged from the code.
+
+| Option | Outcome |
+| --- | --- |
+| Lower the fixed limits until they add up | Every consumer gets half, although they seldom peak together |
+| Reserve each allocation in one pool, and wait there | A lock per document. Each consumer also has its own reaction to a full budget, which a common wait does not fit: refetching, withholding a window, closing a reader, refusing a read |
+| Recompute the limits on a timer | A wake-up costs 100-350 µs on virtual machines, and a burst between two ticks is unbounded |
+| **Consumers read a limit, which the pool recomputes when some usage has moved by 1/512 of the capacity** | Chosen |
+
+A consumer reads a volatile field where it read a constant, and its counter has become the account's. The response cache and the queries' total already
+had an atomic counter, so a small document costs no further lock or atomic operation. The classes remain, as the policies that divide a limit among queries, users or connections.
+
+## Accounts
+
+The capacity is 70% of the heap. The figures are percentages of an 8 GiB heap.
+
+| Working memory | Guaranteed | Maximum |
+| --- | --- | --- |
+| Running queries, with their unparsed bodies | 40 | 40 |
+| Windows of bodies in transfer, and arrived bytes | 2.1 each | 8.3 each |
+| Bodies announced to another node | 3.1 | 12.5 |
+| Logs being read | 2.5 | 10 |
+| Unsent responses, and decoded rows | 3.1 each | 12.5 each per event loop |
+
+| Cache | Maximum | Shrinks |
+| --- | --- | --- |
+| Retained documents | 8 | At once |
+| Document indexes, compiled contexts | 3.1, 1.6 | At once |
+| Pod responses, replayable results | 6.3 each | At their next periodic sweep |
+| Ended queries | 10 | The same |
+
+Caches begin to shrink when working memory passes 35%. They may use the unused guarantees, and other working memory may not. A query cannot
+wait for memory, so lowering the queries' limit would fail accepted ones. The replayable results poll because closing one takes the lock of the announced bodies, whose holder may be the revoking thread.
+
+Outside the pool, under limits of their own, remain: idempotency keys and proofs (12.5% at worst), tokens and keys (about 10%), request bodies (3% per port), the executor's
+copies of hot and large documents, and a document while it is being indexed. With all of those full as well, the sum is still about the whole heap.
+
+## Large queries
+
+The limits on memory and CPU time grow with the documents that a query has reached within `maxDocuments`. Scaling by `maxDocuments` alone would let
+a cross product over ten documents take 2.4 GiB. A query stops fetching, and ends as partial, before it needs memory that other queries hold.
+
+## Measurements
+
+One run each, on two busy cores that also ran the pod server, with JDK 25.
+
+| Script | Result |
+| --- | --- |
+| `load-million-documents`, one node with an 8 GiB heap | `complete` with 1,010,101 documents in 106 s and 398 MiB. All 84 small queries beside it were complete, 90% within 0.3 s |
+| `load-all-memory-consumers`, two nodes with 512 MiB | Working memory peaked at 227 MiB, and the caches' limit fell to 131. Their sum peaked at 360, for a capacity of 358 |
+
+In the second run, admission refused four fifths of the queries, so the consumers did not all reach their maxima together. `MemoryPoolTest` covers that case without a heap.

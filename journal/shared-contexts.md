@@ -1,0 +1,23 @@
+# Sharing compiled JSON-LD contexts
+
+## Problem
+
+With a context of 250 terms in each pod, a document cost 407 µs of CPU time, against 37 for Turtle. Each query compiled 1,150 contexts. Those
+exceeded its 8 MiB for compiled contexts, so it dropped and compiled them repeatedly.
+
+## Options
+
+| Key of a node-wide cache | Outcome |
+| --- | --- |
+| The URL, with the response's lifetime | Not built. It is a second HTTP cache, with its own rules for freshness and sharing, and pods that run the same app share nothing |
+| The hashes of all contexts that one imports | Not built. They are unknown before compiling |
+| **The parent, and the hash of the body that the query has fetched** | Chosen |
+
+Each query still requests its contexts, so the owners' caches alone decide who may have which version, and a hit cannot change a triple. Only its timing could reveal
+something, so the key of a body that needed a credential includes the user.
+
+An entry lists the further contexts that were read for it. A hit needs the query's own versions of those to be equal, and asks for a missing one just as compiling would.
+The key has the context's URL only if that was used: for a relative reference, or by a term with a scoped context. A context that is applied
+on top of an inline one, or uses its document's URL, is not shared. A query also holds equal bodies once, so 5,000 pods' contexts no longer exceed its 32 MiB.
+
+`JsonLdFuzzTest` now uses one cache for all its documents, whose contexts have the same URLs and different bodies.
