@@ -56,6 +56,8 @@ final class ContextProcessor {
     private int remoteDepth;
     /** The memory of the contexts that were compiled and are not yet in a cache. */
     private long uncachedBytes;
+    /** The trees that were read. They count toward a cache's size only if a scoped context retains a part of one. */
+    private long unchargedTreeBytes;
 
     ContextProcessor(JsonLdContexts contexts, TripleCollector collector, JsonTape tape, BaseIri documentBase) {
         this.contexts = contexts;
@@ -140,7 +142,11 @@ final class ContextProcessor {
             documentSpecificContexts.put(key, context);
             return context;
         }
-        Object source = key.source() instanceof JsonSource json ? json.detachFromBody() : key.source();
+        Object source = key.source();
+        if (source instanceof JsonSource json) {
+            source = json.detachFromBody();
+            byteCount += json.getLength();
+        }
         return contexts.addCompiled(new ContextKey(key.parent(), source, key.scope()), context, byteCount);
     }
 
@@ -316,6 +322,8 @@ final class ContextProcessor {
             if (definition.has("@context")) {
                 // The term keeps the URL, against which its scoped context resolves references.
                 contextUrlUseCount++;
+                uncachedBytes += unchargedTreeBytes;
+                unchargedTreeBytes = 0;
                 checkScopedContext(result, definition.get("@context"), url);
             }
         }
@@ -397,9 +405,8 @@ final class ContextProcessor {
         return child;
     }
 
-    /** A scoped context retains its part of the tree, so all of it counts toward the cache's size. */
     private JsonNode readTree(JsonTape source, int token) {
-        uncachedBytes += source.getTreeBytes(token);
+        unchargedTreeBytes += source.getTreeBytes(token);
         return source.readTree(token);
     }
 
