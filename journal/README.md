@@ -87,6 +87,7 @@ are less strict than they once were.
 - [Where the time goes at full size](where-the-time-goes.md)
 - [The limit of a data plane in Java](data-plane-prototype.md)
 - [The data plane](data-plane.md)
+- [The owner's path of a request](owner-path.md)
 - [Where the time goes with paced loops](where-the-time-goes-paced-loops.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)

@@ -17,6 +17,7 @@ version answers 500, for an empty page too, which would have made answers partia
 ## Where the choice travels
 A request's representation is the fragment of its URL, which no document's URL has and no pod receives. A field would have had to pass through the session interface, the peer
 protocol, replay and the hot-document cache, and be added to each of their keys. With the fragment only `DocumentUrl`, the header and the response's interpretation know of it.
+Requests to an issuer have since [moved to their session's context](owner-path.md#issuer-requests).
 
 A context that only the `Link` header names travels the other way, as a further line of the content type. That string already reaches both caches, the
 key of a parsed index, the peer protocol and replay. The log needs nothing, because it pins triples and not bodies. Writing the context into the body would have changed the

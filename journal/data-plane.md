@@ -65,6 +65,8 @@ about 6,000 lines of rules for pauses, discovery, retries, shedding and evidence
 - Requests that stay bytes until their network loop, routed by a shard that the executor sends. URLs as strings cost about 0.1 µs; locating each twice costs 0.9.
 - One test for all rare conditions of a response, instead of a dozen calls that each test their own.
 
+[A later entry](owner-path.md) has the gain of URLs in bytes, and new estimates for the rest.
+
 ## One quiet machine
 Five nodes of four pinned cores were offered 33.3 homepages a second for 150 + 60 s. The versions alternated three times, and all six runs were within the bounds.
 
