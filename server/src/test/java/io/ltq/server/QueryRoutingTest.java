@@ -372,7 +372,7 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 peer.member(),
                 new PeerLoad(
-                        new LoadReport(0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
+                        new LoadReport(0, 0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
                         0));
         String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
                 .getHeader("Location");
@@ -402,7 +402,7 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 silent,
                 new PeerLoad(
-                        new LoadReport(0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
+                        new LoadReport(0, 0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
                         0));
 
         await().atMost(Duration.ofSeconds(30))

@@ -40,7 +40,6 @@ final class AdmissionPolicy {
     private static final double MIN_BURST = 0.4;
     private static final double MIN_TOKEN_SHARE = 0.1;
     private static final double MAX_TOKEN_SHARE = 2;
-    private static final double SATURATED_UTILIZATION = 0.9;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
     private static final double MAX_BACKGROUND_MEMORY_UTILIZATION = 0.5;
 
@@ -178,7 +177,7 @@ final class AdmissionPolicy {
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
     private double idlePeerRate;
 
-    private ClusterLoad cluster = ClusterLoad.of(List.of(new LoadReport(0, 0, 0, 0, 0, Load.NONE, Load.NONE)));
+    private ClusterLoad cluster = ClusterLoad.of(List.of(new LoadReport(0, 0, 0, 0, 0, 0, Load.NONE, Load.NONE)));
 
     AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
         this.coreCount = coreCount;
@@ -285,7 +284,7 @@ final class AdmissionPolicy {
         intervalThrottledWork = 0;
         lastingDelay.recordSample(seconds, sample.blockingDelaySeconds());
         recordComputation();
-        boolean isSaturated = sample.utilization() * (1 - sample.compilationShare()) >= SATURATED_UTILIZATION
+        boolean isSaturated = sample.utilization() * (1 - sample.compilationShare()) >= WorkWindow.SATURATED_UTILIZATION
                 || sample.delaySeconds() >= window.getTargetDelaySeconds();
         for (Ticket ticket : inFlight.getTickets()) {
             ticket.ageSeconds += seconds;
@@ -315,6 +314,7 @@ final class AdmissionPolicy {
         return new LoadReport(
                 (float) Math.min(1, Math.max(0, utilization.getMean())),
                 (float) sample.delaySeconds(),
+                (float) sample.blockingDelaySeconds(),
                 (float) lastingDelay.getSeconds(),
                 (float) window.getSize(),
                 (float) background.getUsedBurst(),

@@ -6,7 +6,7 @@ import java.util.List;
  * The latest reports of all ready nodes, summarized so that a few slow nodes do not change the typical one.
  *
  * @param typical see {@link LoadReport#summarizeReports}
- * @param upperDelaySeconds the standing delay at the 80th percentile of the nodes, rounded down
+ * @param upperDelaySeconds the {@link LoadReport#blockingDelaySeconds} at the 80th percentile of the nodes, rounded down
  * @param lastingDelaySeconds the longest {@link LoadReport#lastingDelaySeconds} of any node
  */
 public record ClusterLoad(int nodeCount, LoadReport typical, double upperDelaySeconds, double lastingDelaySeconds) {
@@ -14,8 +14,10 @@ public record ClusterLoad(int nodeCount, LoadReport typical, double upperDelaySe
 
     /** {@code reports} must not be empty. */
     static ClusterLoad of(List<LoadReport> reports) {
-        double[] delays =
-                reports.stream().mapToDouble(LoadReport::delaySeconds).sorted().toArray();
+        double[] delays = reports.stream()
+                .mapToDouble(LoadReport::blockingDelaySeconds)
+                .sorted()
+                .toArray();
         return new ClusterLoad(
                 delays.length,
                 LoadReport.summarizeReports(reports),

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param utilization the used share of the node's CPU
  * @param delaySeconds the standing delay of the node's longest queue
+ * @param blockingDelaySeconds see {@link LoadSample#blockingDelaySeconds}
  * @param lastingDelaySeconds see {@link LastingDelay}
  * @param windowSize see {@link WorkWindow}
  * @param usedBurst the share of the node's burst that new queries have taken, whatever else makes it refuse them
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record LoadReport(
         float utilization,
         float delaySeconds,
+        float blockingDelaySeconds,
         float lastingDelaySeconds,
         float windowSize,
         float usedBurst,
@@ -37,7 +39,7 @@ public record LoadReport(
         public static final Load NONE = new Load(0, 0);
     }
 
-    private static final int ENCODED_BYTES = 9 * Float.BYTES;
+    private static final int ENCODED_BYTES = 10 * Float.BYTES;
 
     /** Encodes the report of a node that cannot start queries. */
     public static byte[] encodeNotReady() {
@@ -59,6 +61,7 @@ public record LoadReport(
                         input.getFloat(),
                         input.getFloat(),
                         input.getFloat(),
+                        input.getFloat(),
                         new Load(input.getFloat(), input.getFloat()),
                         new Load(input.getFloat(), input.getFloat()));
     }
@@ -68,6 +71,7 @@ public record LoadReport(
         return new LoadReport(
                 computeMedian(reports, LoadReport::utilization),
                 computeMedian(reports, LoadReport::delaySeconds),
+                computeMedian(reports, LoadReport::blockingDelaySeconds),
                 computeMedian(reports, LoadReport::lastingDelaySeconds),
                 computeMedian(reports, LoadReport::windowSize),
                 averageField(reports, LoadReport::usedBurst),
@@ -79,6 +83,7 @@ public record LoadReport(
         return ByteBuffer.allocate(ENCODED_BYTES)
                 .putFloat(utilization)
                 .putFloat(delaySeconds)
+                .putFloat(blockingDelaySeconds)
                 .putFloat(lastingDelaySeconds)
                 .putFloat(windowSize)
                 .putFloat(usedBurst)

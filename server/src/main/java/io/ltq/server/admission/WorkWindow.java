@@ -12,6 +12,8 @@ final class WorkWindow {
     /** A first result waits in a dozen queues, whose peaks are twice this, and may be 250 ms late. */
     static final double TARGET_DELAY_SECONDS = 0.008;
 
+    static final double SATURATED_UTILIZATION = 0.9;
+
     /** From this {@link LoadReport#lastingDelaySeconds} on, a single node reduces the usable share. */
     private static final double MAX_LASTING_DELAY_SECONDS = 0.22;
 
@@ -72,6 +74,7 @@ final class WorkWindow {
     // Each of these is 1 at its target.
     private double cpuLoad;
     private double delayLoad;
+    private double upperDelayLoad;
     private double hardLimitLoad;
 
     /** Above {@code maxUtilization} of the CPU, the window falls although nothing waits. */
@@ -90,8 +93,8 @@ final class WorkWindow {
         delayLoad = typical.delaySeconds() / TARGET_DELAY_SECONDS;
         // Compilers saturate a cold JVM, but are no cost of its queries.
         double queryUtilization = typical.utilization() * (1 - compilationShare);
-        hardLimitLoad =
-                Math.max(cluster.upperDelaySeconds() / MAX_UPPER_DELAY_SECONDS, queryUtilization / maxUtilization);
+        upperDelayLoad = cluster.upperDelaySeconds() / MAX_UPPER_DELAY_SECONDS;
+        hardLimitLoad = Math.max(upperDelayLoad, queryUtilization / maxUtilization);
         double slowestLoad = Math.max(1, cluster.lastingDelaySeconds() / MAX_LASTING_DELAY_SECONDS);
         usableShare = Math.min(usableShare + intervalSeconds / RECOVERY_SECONDS, Math.pow(slowestLoad, -2));
         // Short queries are limited by their rate while little of their work is in flight.
@@ -148,6 +151,9 @@ final class WorkWindow {
         // The signals do not show yet what was admitted in the last seconds.
         double pendingLoad = Math.max(0, fill - meanFill.getMean());
         double cpuGrowth = CPU_GAIN_PER_SECOND * (1 - pendingLoad - Math.max(cpuLoad, hardLimitLoad));
-        return Math.max(0, Math.max(cpuGrowth, DELAY_GAIN_PER_SECOND * (1 - pendingLoad - getLoad())));
+        // A saturated CPU that causes no queue is busy with compilers or with other processes.
+        boolean isUnrelated = maxUtilization == 1 && cpuLoad * TARGET_UTILIZATION > SATURATED_UTILIZATION;
+        double load = isUnrelated ? Math.min(getLoad(), Math.max(2 * delayLoad, upperDelayLoad)) : getLoad();
+        return Math.max(0, Math.max(cpuGrowth, DELAY_GAIN_PER_SECOND * (1 - pendingLoad - load)));
     }
 }

@@ -48,17 +48,32 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("bob")).isNotNull();
     }
 
-    @Test
-    void growsAUsedWindowWhileCompilersSaturateTheCpuWithoutAQueue() {
+    @ParameterizedTest
+    @CsvSource({"0.6, 0.1, 0.035, false", "0.6, 0.1, 0.1, true", "0.9, 0.1, 0.035, true"})
+    void shrinksTheWindowForABackgroundBacklogOnlyWithLittleIdleCpuTime(
+            double utilization, double delaySeconds, double blockingDelaySeconds, boolean expectedShrunk) {
+        runHomepage();
+        float initialSize = policy.createReport().windowSize();
+        IntStream.range(0, 2).forEach(index -> policy.admitQuery(createSubmission("user-" + index)));
+        LoadSample sample = new LoadSample(0.1, utilization, 0, delaySeconds, blockingDelaySeconds, 0, 0, false, 0);
+
+        IntStream.range(0, 100).forEach(index -> policy.recordSample(sample, List.of()));
+
+        assertThat(policy.createReport().windowSize() < initialSize).isEqualTo(expectedShrunk);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.4})
+    void growsAUsedWindowWhileOtherWorkSaturatesTheCpuWithoutAQueue(double compilationShare) {
         runHomepage();
         float initialSize = policy.createReport().windowSize();
         IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("user-" + index)));
 
         IntStream.range(0, 200)
-                .forEach(index ->
-                        policy.recordSample(new LoadSample(0.1, 1, 0.4, 0.001, 0.001, 0, 0, false, 0), List.of()));
+                .forEach(index -> policy.recordSample(
+                        new LoadSample(0.1, 1, compilationShare, 0.001, 0.001, 0, 0, false, 0), List.of()));
 
-        assertThat(policy.createReport().windowSize()).isGreaterThan(1.5f * initialSize);
+        assertThat(policy.createReport().windowSize()).isGreaterThan(2 * initialSize);
     }
 
     @Test
@@ -71,7 +86,7 @@ class AdmissionPolicyTest {
     @Test
     void boundsWindowThatPeerReports() {
         float initialSize = policy.createReport().windowSize();
-        LoadReport report = new LoadReport(0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
+        LoadReport report = new LoadReport(0, 0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
                 .forEach(index ->
                         policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, 0, 0, false, 0), List.of(report)));
