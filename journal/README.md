@@ -101,6 +101,7 @@ are less strict than they once were.
 - [One pool for the heap](memory-pool.md)
 - [Admission](admission.md)
 - [Admission by a window of work](admission-window.md)
+- [Admission by the median node](admission-median.md)
 - [Cold start](cold-start.md)
 - [The operating point under overload](overload.md)
 - [Expensive queries](expensive-queries.md)

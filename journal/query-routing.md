@@ -24,3 +24,17 @@ Three nodes of two event loops on one machine with other load, 3 homepages a sec
 16 queries were running and 5 were resumed; all 33 sampled answers matched their manifests. The added time was 3.3 s at
 the median and 8.7 s at most. A query that was taken over ran for a further 6 to 7 s, about as long as a new homepage,
 because the successor waits for the failing pods again. That, not routing, is most of the added time.
+
+## Slow and new nodes
+
+Clients choose nodes at random. On 60 virtual machines, one node that lost 1.37 cores received 14 of 104 late first results. But on 20, a forward took 34 ms at the median and 223 ms at p99,
+and forwarded queries were late 2.7 times as often as the others. So a node now forwards for fewer reasons than before, and for one new one.
+
+| Rule | In the [simulated cluster](admission-median.md#the-comparison) |
+| --- | --- |
+| Forward once the bucket is 60% used and a peer's is not (309add1e) | 12% of the queries forwarded at 80% of the capacity, and 14% on noisy hosts |
+| Keep a share that falls at once with the node's delay, and recovers over 10 s | Random queues made 40-48 of 60 nodes count as slow in a full cluster, which refused 1% more |
+| **Forward only with an empty bucket, or as a slow node.** The slowdown against the median node is averaged over 2 s; the kept share falls from 1 to 0 between factors of 1.5 and 2.5 | 4% and 8% |
+
+A node that joins a loaded cluster starts with a share of 0, which rises over 20 s of running queries. An idle node always keeps one, or it could never prove itself.
+While most peers are idle, their delays are no reference, and nothing is forwarded for slowness. A slow node still proxies the stream, and the effect on real first results was not measured.
