@@ -2,6 +2,9 @@ package io.ltq.server;
 
 import io.ltq.fetch.Transports;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.local.LocalIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -20,6 +23,8 @@ public record EngineThreads(
         EventLoopGroup queryLoops,
         Executor parsers,
         Executor historyDecoders) {
+    private static final String QUERY_THREAD_NAME = "ltq-query";
+
     static EngineThreads start(ResourceStack resources) {
         return create(
                 Runtime.getRuntime().availableProcessors(),
@@ -35,7 +40,7 @@ public record EngineThreads(
         return new EngineThreads(
                 loopFactory.apply(coreCount - coreCount / 4, "ltq-network"),
                 loopFactory.apply(coreCount - coreCount / 2, "ltq-peer"),
-                loopFactory.apply(coreCount - coreCount / 2, "ltq-query"),
+                loopFactory.apply(coreCount - coreCount / 2, QUERY_THREAD_NAME),
                 poolFactory.apply("ltq-parser"),
                 poolFactory.apply("ltq-replay"));
     }
@@ -45,7 +50,11 @@ public record EngineThreads(
     }
 
     private static EventLoopGroup createEventLoops(ResourceStack resources, int loopCount, String threadName) {
-        EventLoopGroup group = Transports.createEventLoopGroup(loopCount, threadName);
+        // A query loop has no sockets, so it parks instead of polling, which saves a system call per slice.
+        EventLoopGroup group = threadName.equals(QUERY_THREAD_NAME)
+                ? new MultiThreadIoEventLoopGroup(
+                        loopCount, new DefaultThreadFactory(threadName, true), LocalIoHandler.newFactory())
+                : Transports.createEventLoopGroup(loopCount, threadName);
         resources.<AutoCloseable>addResource(
                 () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
         return group;
