@@ -27,7 +27,7 @@ A stale binding is detected by `query_not_found` and replaced. A lost one costs 
 ## Decisions
 
 **When to bind.** After admission and compilation, so that a refusal binds nothing, and before the first fetch. Binding beside the first fetch
-would hide even the round trip, but each repetition would then spend permits of the user's own pod.
+would hide even the round trip, but each repetition would then spend permits of the user's own pod. It was [added later](fixed-cost-per-query.md#fetching-during-the-ballot) for keys that their client declares new.
 
 **The id is known before the query is.** A simultaneous request learns the id from the registrars while its executor is still starting it. The
 directory would have taken that for an abandoned log of its own node, and fenced the ledger of all its queries. A lookup now waits for a start in progress.
