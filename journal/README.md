@@ -71,6 +71,7 @@ are less strict than they once were.
 ## Membership and failover
 
 - [Failing over a node's pods](failover.md)
+- [A second sender for each pod](second-sender.md)
 - [Handing permits from one node to another](permit-handover.md)
 - [The queues that a change of owner leaves](failover-backlog.md)
 - [The time that a takeover adds](takeover-time.md)

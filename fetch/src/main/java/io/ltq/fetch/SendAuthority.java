@@ -36,6 +36,11 @@ public interface SendAuthority {
     /** Returns what this process may send to each pod in {@code shard} at {@code nowNanos}. */
     PermitGrant getPermitGrant(int shard, long nowNanos);
 
+    /** Returns the permits of a second sender, to which sessions pass the requests for {@code shard} that this process returns. */
+    default int getOverflowPermitCount(int shard) {
+        return 0;
+    }
+
     /** Returns false if {@link #countFormerRequests} is 0 for every shard and the last {@link #MAX_SERVER_PAUSE_NANOS}. */
     default boolean hasFormerOwners(long nowNanos) {
         return false;

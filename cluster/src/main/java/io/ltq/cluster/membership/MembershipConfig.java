@@ -1,6 +1,7 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.ClusterTimes;
+import io.ltq.cluster.membership.view.PermitPool;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 
@@ -11,8 +12,16 @@ import java.time.Duration;
  * @param removalTimeout how long a member whose connections are still open may be silent before it is removed
  * @param standbyPermitCount the permits of each pod that this node never has in transit together with the others, so
  *     that its successor can use them without waiting for the arrival bound. See journal/pod-permits.md.
+ * @param hasSecondSenders whether each pod has a second sender. It must be the same on all nodes, or the pod limit is lost
  */
-public record MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {
+public record MembershipConfig(
+        Duration lease, Duration removalTimeout, int standbyPermitCount, boolean hasSecondSenders) {
+    /**
+     * Second senders about halve what a killed node adds to the running queries. They are off because they lengthen the tails
+     * without a fault, and miss the target after a pause. Turn them on once the gaps in journal/second-sender.md are closed.
+     */
+    private static final boolean HAS_SECOND_SENDERS = false;
+
     public static final MembershipConfig DEFAULT =
             new MembershipConfig(Duration.ofMillis(800), Duration.ofMillis(1500), 3);
 
@@ -33,6 +42,18 @@ public record MembershipConfig(Duration lease, Duration removalTimeout, int stan
             throw new IllegalArgumentException("the standby permit count must be in [0, " + MAX_STANDBY_PERMIT_COUNT
                     + "], got " + standbyPermitCount);
         }
+    }
+
+    public MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {
+        this(lease, removalTimeout, standbyPermitCount, HAS_SECOND_SENDERS);
+    }
+
+    public MembershipConfig withSecondSenders() {
+        return new MembershipConfig(lease, removalTimeout, standbyPermitCount, true);
+    }
+
+    PermitPool getOwnerPool() {
+        return hasSecondSenders ? PermitPool.FIRST : PermitPool.WHOLE;
     }
 
     int getMaxInTransitCount() {

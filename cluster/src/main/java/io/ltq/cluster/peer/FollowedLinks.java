@@ -17,15 +17,14 @@ final class FollowedLinks {
 
     private static final class Link {
         final RequestSender sender;
-        final String url;
         int slot = UNCLAIMED;
+        boolean isReturned;
 
         @Nullable
         FetchResult result;
 
-        Link(RequestSender sender, String url) {
+        Link(RequestSender sender) {
             this.sender = sender;
-            this.url = url;
         }
     }
 
@@ -42,7 +41,7 @@ final class FollowedLinks {
     }
 
     synchronized void addLink(RequestSender sender, int requestNumber, String url) {
-        Link link = new Link(sender, url);
+        Link link = new Link(sender);
         openLinks.put(new Key(sender, requestNumber), link);
         unclaimedLinksByUrl.put(url, link);
     }
@@ -55,6 +54,9 @@ final class FollowedLinks {
         Link link;
         synchronized (this) {
             link = unclaimedLinksByUrl.remove(url);
+            if (link != null && link.isReturned) {
+                return link.sender.tryDivertRequest(session, slot);
+            }
             if (link != null && link.result == null) {
                 link.slot = slot;
                 link.sender.adoptRequest(session, slot);
@@ -78,9 +80,7 @@ final class FollowedLinks {
             return UNCLAIMED;
         }
         link.result = result;
-        if (result == null) {
-            unclaimedLinksByUrl.remove(link.url, link);
-        }
+        link.isReturned = result == null;
         return link.slot;
     }
 

@@ -81,6 +81,16 @@ final class RequestSender {
         return closed;
     }
 
+    /** Returns whether this connection's requests go to second senders, because the peer is silent. */
+    boolean isBypassed() {
+        return context.membership().hasSecondSenders() && connection.isSilent();
+    }
+
+    /** Returns whether a request that the peer has returned goes to its pod's second sender. */
+    boolean tryDivertRequest(ClusterSession session, int slot) {
+        return router.tryDivertRequest(session, slot, this);
+    }
+
     /** Sends the requests in {@code slots}, which it does not retain. */
     void sendRequests(ClusterSession session, IntList slots, FetchPriority priority) {
         for (int start = 0; start < slots.size(); start += MAX_REQUESTS_PER_MESSAGE) {
@@ -209,6 +219,9 @@ final class RequestSender {
                     .forEach(session -> session.recordNetworkDelay(delayNanos));
         }
         window.listQueuedSessions().forEach(session -> session.recordFaultDelay(ClusterTimes.TICK_INTERVAL.toNanos()));
+        if (isBypassed()) {
+            releaseOpenRequests();
+        }
     }
 
     void readOccupancy(ByteBuf input) {
@@ -221,9 +234,13 @@ final class RequestSender {
         }
     }
 
-    /** The time since a request was sent is lost, because the next owner starts its pod's timeout anew. */
     void retryOpenRequests() {
         closed = true;
+        releaseOpenRequests();
+    }
+
+    /** The time since a request was sent is lost, because the next sender starts its pod's timeout anew. A late result is ignored. */
+    private void releaseOpenRequests() {
         int nowMillis = readClockMillis();
         for (ClusterSession session : router.getSessions()) {
             session.getFollowedLinks().removeLinks(this);
@@ -251,7 +268,9 @@ final class RequestSender {
             return;
         }
         if (result == null) {
-            router.retryRequest(session, slot);
+            if (!tryDivertRequest(session, slot)) {
+                router.retryRequest(session, slot);
+            }
             return;
         }
         if (result instanceof Fetched document) {

@@ -101,6 +101,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int permitCount = 10;
     int maxInTransitCount;
     int requestRate = SendAuthority.POD_PERMIT_COUNT;
+    int overflowPermitCount;
     boolean ownedElsewhere;
     long refusesConnectionsUntilMs;
 
@@ -129,6 +130,11 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             @Override
             public PermitGrant getPermitGrant(int shard, long nowNanos) {
                 return PermitGrant.of(permitCount, maxInTransitCount);
+            }
+
+            @Override
+            public int getOverflowPermitCount(int shard) {
+                return overflowPermitCount;
             }
 
             @Override

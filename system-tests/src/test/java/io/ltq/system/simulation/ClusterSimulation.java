@@ -3,11 +3,13 @@ package io.ltq.system.simulation;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchPolicy;
+import io.ltq.system.simulation.SimulatedCluster.Feature;
 import io.ltq.system.simulation.os.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -46,7 +48,7 @@ final class ClusterSimulation {
     private final PodRecord podRecord = new PodRecord();
     private final List<FeedRecord> queries = new ArrayList<>();
 
-    private ClusterSimulation(long seed, boolean hasDirectOrigins) {
+    private ClusterSimulation(long seed, Set<Feature> features) {
         // The first values of java.util.Random are similar for consecutive seeds.
         simulation = new Simulation(new SplittableRandom(seed).nextLong());
         Random random = simulation.getRandom();
@@ -66,9 +68,7 @@ final class ClusterSimulation {
                 drawThreshold(random, DemandThresholds.DEFAULT.selectiveCaching()),
                 drawThreshold(random, DemandThresholds.DEFAULT.originSpreading()));
         cluster = new SimulatedCluster(simulation, () -> random.nextInt(3, 6), policy, thresholds);
-        if (hasDirectOrigins) {
-            cluster.directOrigins.addAll(origins);
-        }
+        cluster.features = features;
         List<Host> podHosts = addresses.stream()
                 .map(address -> cluster.network.addHost(address, simulation.drawDuration(40)))
                 .toList();
@@ -92,8 +92,8 @@ final class ClusterSimulation {
     }
 
     /** Runs the load, and calls {@code faultAction} at random times. */
-    static Result runSeed(long seed, boolean hasDirectOrigins, Consumer<FaultInjector> faultAction) {
-        ClusterSimulation run = new ClusterSimulation(seed, hasDirectOrigins);
+    static Result runSeed(long seed, Set<Feature> features, Consumer<FaultInjector> faultAction) {
+        ClusterSimulation run = new ClusterSimulation(seed, features);
         FaultInjector faults = new FaultInjector(run.cluster);
         run.runLoad(() -> faultAction.accept(faults));
         List<String> violations = new ArrayList<>();

@@ -3,7 +3,9 @@ package io.ltq.system.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.system.simulation.ClusterSimulation.Result;
+import io.ltq.system.simulation.SimulatedCluster.Feature;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
@@ -30,7 +32,29 @@ class ClusterSimulationTest {
 
     @Test
     void keepsPromisesAtDirectOrigins() {
-        runSeeds(Long.getLong("ltq.firstSeed", 0), Long.getLong("ltq.seedCount", 6), true, FaultInjector::injectFault);
+        runSeeds(
+                Long.getLong("ltq.firstSeed", 0),
+                Long.getLong("ltq.seedCount", 6),
+                Set.of(Feature.DIRECT_ORIGINS),
+                FaultInjector::injectFault);
+    }
+
+    @Test
+    void keepsPromisesWithSecondSenders() {
+        runSeeds(
+                Long.getLong("ltq.firstSeed", 0),
+                Long.getLong("ltq.seedCount", 4),
+                Set.of(Feature.SECOND_SENDERS),
+                FaultInjector::injectFault);
+    }
+
+    @Test
+    void keepsPromisesWithSecondSendersAtPausedServer() {
+        runSeeds(
+                Long.getLong("ltq.firstSeed", 0),
+                Long.getLong("ltq.seedCount", 2),
+                Set.of(Feature.SECOND_SENDERS),
+                FaultInjector::injectOwnerChangeAtPausedServer);
     }
 
     @Test
@@ -69,7 +93,7 @@ class ClusterSimulationTest {
     void producesSameTraceForSameSeed() {
         List<Result> results = LongStream.of(0, 1, 0)
                 .parallel()
-                .mapToObj(seed -> ClusterSimulation.runSeed(seed, false, FaultInjector::injectFault))
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, Set.of(), FaultInjector::injectFault))
                 .toList();
 
         assertThat(results.get(2)).isEqualTo(results.get(0));
@@ -77,15 +101,15 @@ class ClusterSimulationTest {
     }
 
     private static List<Result> runSeeds(long firstSeed, long seedCount, Consumer<FaultInjector> faultAction) {
-        return runSeeds(firstSeed, seedCount, false, faultAction);
+        return runSeeds(firstSeed, seedCount, Set.of(), faultAction);
     }
 
     private static List<Result> runSeeds(
-            long firstSeed, long seedCount, boolean hasDirectOrigins, Consumer<FaultInjector> faultAction) {
+            long firstSeed, long seedCount, Set<Feature> features, Consumer<FaultInjector> faultAction) {
         ForkJoinPool pool = new ForkJoinPool(MAX_CONCURRENT_SEED_COUNT);
         ForkJoinTask<List<Result>> task = pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(seed -> ClusterSimulation.runSeed(seed, hasDirectOrigins, faultAction))
+                .mapToObj(seed -> ClusterSimulation.runSeed(seed, features, faultAction))
                 .toList());
         pool.shutdown();
         List<Result> results = task.join();

@@ -14,6 +14,7 @@ import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorkloadQuery;
 import io.ltq.simulator.world.World;
 import io.ltq.simulator.world.WorldSettings;
+import io.ltq.system.simulation.SimulatedCluster.Feature;
 import io.ltq.system.simulation.os.Host;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequest;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -35,7 +37,7 @@ import java.util.stream.Stream;
  * nearly free here. See journal/failover.md.
  *
  * <p>Arguments: node count, queries per second, follow limit (0 for full homepages), seed count, 1 or 2 for the HTTP version,
- * and the names of the faults.
+ * and the names of the faults and of the nodes' {@link Feature}s.
  */
 final class FailoverBenchmark {
     private static final int SERVER_COUNT = 8;
@@ -65,10 +67,10 @@ final class FailoverBenchmark {
         LATER
     }
 
-    private record Settings(int nodeCount, int queryRate, int followLimit, boolean http2) {}
+    private record Settings(int nodeCount, int queryRate, int followLimit, boolean http2, Set<Feature> features) {}
 
-    /** {@code key} identifies a query among all seeds. */
-    private record Sample(String key, double endSeconds, long readCount, QueryGroup group) {}
+    /** {@code key} identifies a query among all seeds. The times count from its submission; {@code rowSeconds} is that of 90% of the rows, or NaN if they cannot stream. */
+    private record Sample(String key, double rowSeconds, double endSeconds, long readCount, QueryGroup group) {}
 
     private final Settings settings;
     private final SimulatedCluster cluster;
@@ -95,6 +97,7 @@ final class FailoverBenchmark {
                 true);
         cluster = new SimulatedCluster(
                 new Simulation(arrivalRandom.nextLong()), settings::nodeCount, policy.withUniformOrigins(origins));
+        cluster.features = settings.features();
         for (String address : addresses) {
             Host host = cluster.network.addHost(address, Duration.ZERO);
             cluster.servers.add(new PodServer(cluster.simulation, host, this::serveRequest, settings.http2()));
@@ -102,14 +105,22 @@ final class FailoverBenchmark {
     }
 
     public static void main(String[] arguments) {
+        List<String> names = Stream.of(arguments).skip(5).toList();
+        Set<Feature> features = Stream.of(Feature.values())
+                .filter(feature -> names.contains(feature.name()))
+                .collect(Collectors.toSet());
         Settings settings = new Settings(
                 Integer.parseInt(arguments[0]),
                 Integer.parseInt(arguments[1]),
                 Integer.parseInt(arguments[2]),
-                arguments[4].equals("2"));
+                arguments[4].equals("2"),
+                features);
         int seedCount = Integer.parseInt(arguments[3]);
         List<Fault> faults = Stream.concat(
-                        Stream.of("NONE"), Stream.of(arguments).skip(5))
+                        Stream.of("NONE"),
+                        names.stream()
+                                .filter(name -> features.stream()
+                                        .noneMatch(feature -> feature.name().equals(name))))
                 .map(Fault::valueOf)
                 .toList();
         List<List<Sample>> samplesByFault = faults.parallelStream()
@@ -120,42 +131,64 @@ final class FailoverBenchmark {
                         .toList())
                 .toList();
         Map<String, Sample> baseline = Maps.uniqueIndex(samplesByFault.get(0), Sample::key);
+        System.out.printf(
+                "NONE: seconds to 90%% of the rows: %s; to the end: %s%n",
+                formatPercentiles(
+                        samplesByFault.get(0).stream().map(Sample::rowSeconds).toList()),
+                formatPercentiles(
+                        samplesByFault.get(0).stream().map(Sample::endSeconds).toList()));
         for (int index = 1; index < faults.size(); index++) {
             List<Sample> samples = samplesByFault.get(index);
             for (QueryGroup group : QueryGroup.values()) {
                 printAddedTimes(faults.get(index) + ", " + group, baseline, samples, sample -> sample.group() == group);
             }
+            printAddedTimes(faults.get(index) + ", all", baseline, samples, sample -> true);
         }
     }
 
     private static void printAddedTimes(
             String label, Map<String, Sample> baseline, List<Sample> samples, Predicate<Sample> filter) {
         List<Double> addedSeconds = new ArrayList<>();
+        List<Double> addedRowSeconds = new ArrayList<>();
         long baselineReadCount = 0;
         long readCount = 0;
         for (Sample sample : samples) {
             Sample unaffected = baseline.get(sample.key());
             if (unaffected != null && filter.test(sample)) {
                 addedSeconds.add(sample.endSeconds() - unaffected.endSeconds());
+                addedRowSeconds.add(sample.rowSeconds() - unaffected.rowSeconds());
                 baselineReadCount += unaffected.readCount();
                 readCount += sample.readCount();
             }
         }
         if (!addedSeconds.isEmpty()) {
-            Map<Integer, Double> percentiles =
-                    Quantiles.percentiles().indexes(50, 90, 99, 100).compute(addedSeconds);
             System.out.printf(
                     Locale.ROOT,
-                    "%s: %d of %d documents, %.3f%% of them read; added seconds: median %.2f, p90 %.2f, p99 %.2f, maximum %.2f%n",
+                    "%s: %d of %d documents, %.3f%% of them read; added to 90%% of the rows: %s; to the end: %s%n",
                     label,
                     addedSeconds.size(),
                     baselineReadCount / addedSeconds.size(),
                     100.0 * readCount / baselineReadCount,
-                    percentiles.get(50),
-                    percentiles.get(90),
-                    percentiles.get(99),
-                    percentiles.get(100));
+                    formatPercentiles(addedRowSeconds),
+                    formatPercentiles(addedSeconds));
         }
+    }
+
+    /** Returns the median, p90, p99 and maximum of the {@code values} other than NaN. */
+    private static String formatPercentiles(List<Double> values) {
+        List<Double> numbers = values.stream().filter(value -> !value.isNaN()).toList();
+        return numbers.isEmpty()
+                ? "none"
+                : Quantiles.percentiles().indexes(50, 90, 99, 100).compute(numbers).values().stream()
+                        .map(value -> String.format(Locale.ROOT, "%.2f", value))
+                        .collect(Collectors.joining(" / "));
+    }
+
+    private static double measureRowSeconds(QueryRecord record) {
+        List<Long> rowNanos = record.rowNanos;
+        return rowNanos.isEmpty() || record.request.query().contains("ORDER BY")
+                ? Double.NaN
+                : (double) (rowNanos.get((rowNanos.size() - 1) * 9 / 10) - record.submittedNanos) / SECONDS.toNanos(1);
     }
 
     /** Returns the queries that were running at the fault, in the order of submission. */
@@ -198,7 +231,8 @@ final class FailoverBenchmark {
         return measured.stream()
                 .map(client -> new Sample(
                         client.record.user + "@" + client.record.submittedNanos,
-                        (double) client.record.endedNanos / SECONDS.toNanos(1),
+                        measureRowSeconds(client.record),
+                        (double) (client.record.endedNanos - client.record.submittedNanos) / SECONDS.toNanos(1),
                         client.record.manifest.stream()
                                 .filter(entry -> entry.sha256() != null)
                                 .count(),

@@ -14,6 +14,9 @@ class QueryRecord {
     final long submittedNanos;
 
     final List<QueryEvent.Row> rows = new ArrayList<>();
+    /** When each of {@link #rows} arrived. */
+    final List<Long> rowNanos = new ArrayList<>();
+
     final List<ManifestEntry> manifest = new ArrayList<>();
     /** The failed calls, other than {@code unavailable} and a {@code busy} for the submission. */
     final List<Throwable> errors = new ArrayList<>();

@@ -147,6 +147,7 @@ final class SimulatedClient {
                 record.id = accepted.id();
             } else if (event instanceof QueryEvent.Row row) {
                 record.rows.add(row);
+                record.rowNanos.add(simulation.getNanos());
             } else if (event instanceof QueryEvent.End || event instanceof QueryEvent.Failure) {
                 record.terminalEvent = event;
                 record.endedNanos = simulation.getNanos();

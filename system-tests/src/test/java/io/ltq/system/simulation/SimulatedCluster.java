@@ -14,12 +14,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Nodes, their coordinator and log store, and pod servers, on one thread and one simulated clock. No real socket is opened. */
 final class SimulatedCluster {
+    /** What a node does not use by default. */
+    enum Feature {
+        DIRECT_ORIGINS,
+        SECOND_SENDERS
+    }
+
     final Simulation simulation;
     final DemandThresholds thresholds;
     final Network network;
@@ -28,10 +35,11 @@ final class SimulatedCluster {
     final Host logHost;
     final List<Host> nodeHosts;
     final List<PodServer> servers = new ArrayList<>();
-    /** Applies to the nodes that start afterwards. */
-    final List<String> directOrigins = new ArrayList<>();
 
     final Map<String, InMemoryLogStore.StoredLog> logsById = new HashMap<>();
+
+    /** Applies to the nodes that start afterwards. */
+    Set<Feature> features = Set.of();
 
     private final Map<String, SimulatedNode> nodesByAddress = new TreeMap<>();
 

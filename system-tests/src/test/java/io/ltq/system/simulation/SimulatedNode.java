@@ -4,6 +4,7 @@ import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
+import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryHandle;
@@ -23,6 +24,7 @@ import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.QueryRecorder;
 import io.ltq.server.directory.Readiness;
+import io.ltq.system.simulation.SimulatedCluster.Feature;
 import io.ltq.system.simulation.os.Host;
 import io.ltq.system.simulation.os.SimulatedProcess;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -74,6 +76,9 @@ final class SimulatedNode {
 
         membership = cluster.coordinator.createMembership(
                 member,
+                cluster.features.contains(Feature.SECOND_SENDERS)
+                        ? MembershipConfig.DEFAULT.withSecondSenders()
+                        : MembershipConfig.DEFAULT,
                 process,
                 process.createThread(),
                 request -> cluster.network.sendPacket(host, cluster.coordinatorHost, request),
@@ -139,7 +144,11 @@ final class SimulatedNode {
                         FetchConfig.DEFAULT.maxFlushInterval(),
                         FetchConfig.DEFAULT.hedgeDelay(),
                         List.of(),
-                        cluster.directOrigins)
+                        cluster.features.contains(Feature.DIRECT_ORIGINS)
+                                ? cluster.servers.stream()
+                                        .map(server -> "http://" + server.host.getAddress())
+                                        .toList()
+                                : List.of())
                 .withThresholds(cluster.thresholds);
     }
 

@@ -1,0 +1,64 @@
+# A second sender for each pod
+
+## Problem
+A killed or paused node may add 1.5 s to 90% of the rows and 3 s to the end, at p99. With [standby permits](failover.md) its pods get no request for 1.5 s,
+because the owner may have used all ten permits in its last second. A request to a stalled pod then starts its timeout again.
+
+**Second senders are built but off** (`MembershipConfig.HAS_SECOND_SENDERS`). In the simulation they meet the target after a kill, miss it after a pause, and
+lengthen the tails without a fault. Standby permits stay the default, and miss the target in both cases.
+
+## Design
+| Question | Answer | Rejected on paper |
+| --- | --- | --- |
+| How are the permits divided? | Two pools, of 7 and 3 (`PermitPool`). Each passes between nodes by the existing calculation, so no detector matters to the limit | One allocation with two holders: a paused server's unread requests would have to be attributed to roles anyway |
+| How many may be in transit? | 6 and 2. A successor in either pool needs one permit to learn that [the server reads](permit-handover.md#a-paused-server) | 7 and 3: each change of holder during a server's pause would add a request |
+| Who is the second sender? | For each 128 adjacent shards, the highest hash outside the owner's zone | By shard: every node would connect to [every origin](origin-affinity.md). By owner: one node would get all of a lost one's work |
+| How does a burst get ten? | The owner returns up to three requests a second, and the executor forwards what an owner returns (`Overflow`). That needs no new frame | The owner forwards: the result would pass through it too |
+| When is an owner bypassed? | Once its connection is closed or has been silent for 0.5 s | After 0.3 s: loops on virtual machines stall for up to 0.45 s. When it is slow: a node with a slow network of its own would bypass all |
+| Which result counts? | That of the request's present holder in `RequestTable`; the other is dropped | |
+| Does a repeated request keep its deadline? | No. Nothing tells the second sender that the pod was failing, so it waits a whole timeout | |
+
+Pauses reach both senders, since every node already relays them to all others. Shared requests and those without a pod pattern never overflow.
+
+## Without a fault
+`WorkloadModel --rate 20 --warmup 45 --duration 100 --hop-ms 15 --background-hop-ms 30`, 2,038 queries, one run each. Direct origins add `--confirmation-ms 30`, and second
+senders `--second-senders`. Ratios to the floor:
+
+| Origins | Permits | First result, p99 | 90% of rows, p99 | End, median / p99 | Overflow |
+| --- | --- | --- | --- | --- | --- |
+| Direct | Standby | 1.41 | 1.41 | 1.03 / 1.51 | |
+| | Second senders, first version | 1.42 | 1.45 | 1.04 / 1.61 | 1.5% |
+| Others | Standby | 1.42 | 1.54 | 1.03 / 1.63 | |
+| | Second senders, first version | 1.52 | 1.55 | **1.52** / 2.10 | 3.2% |
+
+The first version returned every request that could not be sent. At a stalled pod those filled the second sender's queue, which has two in transit, and waited there
+for one timeout after another. A pod that has not responded now overflows only once all seven permits are used, and none after a timeout.
+
+The model has no CPU time or packets. Overflow makes each node connect to a few more origins, and that cost was not measured.
+
+## Through faults
+`FailoverBenchmark 20 5 40 2 2 KILL PAUSE DIRECT_ORIGINS`, with and without `SECOND_SENDERS`: the real nodes on the simulated clock, two seeds, and homepages of 2,830
+documents, so that a lost node has as many as one of 60 has of a full homepage. Its share of the rows and of the resumed queries is three times too high. Added seconds against
+the paired run, as median / p90 / p99:
+
+| Fault | Permits | End, about 66 running on other nodes | End, about 305 running or arriving within 20 s | 90% of rows, the quarter of those that stream |
+| --- | --- | --- | --- | --- |
+| Kill | Standby | 1.3 / 3.0 / 4.0 | 0 / 1.7 / 3.6 | 0 / 0.1 / 2.2 |
+| | Second senders | 0.1 / 2.0 / 3.3 | 0 / 0.7 / **2.8** | 0 / 0.2 / **1.2** |
+| Pause of 10 s | Standby | 1.3 / 3.3 / 4.1 | 0 / 1.6 / 4.1 | 0 / 0.1 / 2.2 |
+| | Second senders | 0.8 / 2.3 / 4.0 | 0 / 1.7 / 4.3 | 0 / 0.4 / **1.4** |
+
+Each p99 rests on one to three queries. Without a fault, 90% of the rows took 2.2 s at p90 with standby permits and 2.5 s with second senders.
+
+## What remains
+1. **A pause.** Three resumed queries lost 6.2-6.4 s, and later ones up to 4.3 s. The causes were not traced. The guess for the later ones is the paused node's return: a handover leaves an owner three
+   permits, and a new second sender has one for 3 s.
+2. **Documents.** Queries that arrived after the kill read 99.93% of their control's documents, against 99.99%. Which ones they missed was not examined, and no working document may be lost.
+3. **The second sender changes with the owner** if the successor is in its zone, which with three zones is about half of the time. The successor should come from the lost owner's zone or the third.
+4. **The setting is not in the view.** Nodes that disagree on it would break the pod limit. It must become part of the layout, and of the peer protocol's version, before a release turns it on.
+5. **Seed 19** of `keepsPromisesWithSecondSenders` fails, the only one of 100: a server's isolation has just ended, a node is slowed 336 times, and a document gets `timeout` for lack of a connection.
+6. A pause that one sender learns stops only the other's new requests, not those in its queue. `ltq_owned_shards` and the balancing ignore the second pool.
+7. The fault tests with real processes assume one sender, and none ran on separate machines.
+
+The better design may be to lend permits instead of moving requests. The owner would ask the second sender for its three only for a pod with a burst, and keep the cache, the fair queue and the
+evidence of a stall in one place. It would cost the eighth request one round trip, and nothing else would change without a fault.
