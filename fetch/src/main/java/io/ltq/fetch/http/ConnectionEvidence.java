@@ -33,6 +33,11 @@ abstract class ConnectionEvidence extends Evidence {
     /** Dispatches the connection's pool again once {@link #getSendWindow} is positive. */
     void awaitSendWindow() {}
 
+    /** Returns when the server's host acknowledged packets again after it had stopped; -1 if that has not happened. */
+    long getPathRecoveryNanos() {
+        return -1;
+    }
+
     /** Returns until when the current request may have waited for the server to accept this connection. */
     long getQueuedUntilNanos(long nowNanos) {
         return 0;

@@ -35,6 +35,8 @@ final class Http2Evidence extends ConnectionEvidence {
     /** Whether the host has acknowledged nothing in the forwarding bound after the outstanding PING, nor since. */
     private boolean pathStalled;
 
+    private long pathRecoveryNanos = -1;
+
     /** The last request that the server's kernel is known to have acknowledged. */
     private int acknowledgedStreamId;
 
@@ -182,6 +184,11 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     @Override
+    long getPathRecoveryNanos() {
+        return pathRecoveryNanos;
+    }
+
+    @Override
     boolean isConfirmedByProcess() {
         return true;
     }
@@ -197,6 +204,7 @@ final class Http2Evidence extends ConnectionEvidence {
         pathStalled = !state.acknowledged() && acknowledgedNanos < pingSentNanos;
         if (wasStalled && !pathStalled) {
             expectReaction(acknowledgedNanos);
+            pathRecoveryNanos = acknowledgedNanos;
         }
     }
 

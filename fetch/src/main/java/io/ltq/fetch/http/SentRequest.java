@@ -91,6 +91,7 @@ abstract class SentRequest implements Exchange.Handle {
         long deliveredUntilNanos = connection.getEvidence().getDeliveredUntilNanos(this);
         // A pod that has begun its response is not stalled, so a failure of any path may explain the missing rest.
         return deliveredUntilNanos < connection.client.lastOwnOutageNanos
+                || deliveredUntilNanos < connection.getEvidence().getPathRecoveryNanos()
                 || (hasHead() && deliveredUntilNanos < connection.client.lastPathFailureNanos);
     }
 

@@ -118,6 +118,20 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    /** The fetcher sends nothing until the last second of the outage, so TCP keeps the connection. */
+    @Test
+    void repeatsRequestThatFollowsALostResponseOnceThePathHasRecovered() {
+        PodFetcher fetcher = startFetcher(true);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(150));
+        network.dropPackets(path -> true, ofMillis(7800));
+        process.pauseFor(ofMillis(6800));
+        simulation.runFor(ofMillis(6900));
+        requestDocument(fetcher, "second");
+
+        assertAllAnswered();
+    }
+
     @Test
     void countsOneRetryForConcurrentRequestsThatFailInOneDelay() {
         PodFetcher fetcher = startFetcher(false);
