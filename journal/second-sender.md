@@ -56,7 +56,8 @@ Each p99 rests on one to three queries. Without a fault, 90% of the rows took 2.
 2. **Documents.** Queries that arrived after the kill read 99.93% of their control's documents, against 99.99%. Which ones they missed was not examined, and no working document may be lost.
 3. **The second sender changes with the owner** if the successor is in its zone, which with three zones is about half of the time. The successor should come from the lost owner's zone or the third.
 4. **The setting is not in the view.** Nodes that disagree on it would break the pod limit. It must become part of the layout, and of the peer protocol's version, before a release turns it on.
-5. **Seed 19** of `keepsPromisesWithSecondSenders` fails, the only one of 100: a server's isolation has just ended, a node is slowed 336 times, and a document gets `timeout` for lack of a connection.
+5. **Two seeds fail**, neither by the pod limit: number 19 of 100 in `keepsPromisesWithSecondSenders`, and number 13 of 30 in `keepsPromisesWithSecondSendersAtPausedServer`. In both, a node is slowed over 300 times
+   and a working document gets `timeout` for lack of a connection.
 6. A pause that one sender learns stops only the other's new requests, not those in its queue. `ltq_owned_shards` and the balancing ignore the second pool.
 7. The fault tests with real processes assume one sender, and none ran on separate machines.
 
