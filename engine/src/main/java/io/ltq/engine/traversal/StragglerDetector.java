@@ -18,7 +18,8 @@ import java.util.function.UnaryOperator;
  * Confined to the query's thread.
  *
  * <p>A request counts as sent when the query issues it, unless the query's own earlier requests have used its pod's
- * permits. One that other queries delay is a straggler like one that its pod delays. See journal/settled-event.md.
+ * permits. One that other queries delay is a straggler like one that its pod delays, and so is a
+ * speculative one. See journal/settled-event.md.
  */
 public final class StragglerDetector {
     /** The result of {@link #findSettleMillis} while a document is open that the query always waits for. */
@@ -31,6 +32,7 @@ public final class StragglerDetector {
     private final TermDictionary dictionary;
     private final UnaryOperator<String> podKeys;
     private final IntPredicate isBackground;
+    private final IntPredicate isSpeculative;
     private final long startEpochMillis;
     private final int settleMillis;
 
@@ -45,7 +47,8 @@ public final class StragglerDetector {
     private boolean isDisabled;
 
     StragglerDetector(
-            TraversalPlan plan, DocumentTable documents, TermDictionary dictionary, IntPredicate isBackground) {
+            TraversalPlan plan, DocumentTable documents, TermDictionary dictionary, IntPredicate isBackground, IntPredicate isSpeculative) {
+        this.isSpeculative = isSpeculative;
         this.isBackground = isBackground;
         this.documents = documents;
         this.dictionary = dictionary;
@@ -142,16 +145,20 @@ public final class StragglerDetector {
 
     private boolean findWitness(int nowMillis) {
         int stragglerMillis = Math.max(0, nowMillis - settleMillis);
-        if (witnessIndex < sentAtMillis.length && sentAtMillis[witnessIndex] > stragglerMillis) {
+        if (witnessIndex < sentAtMillis.length && isWitness(witnessIndex, stragglerMillis)) {
             return true;
         }
         for (int index = Math.min(sentAtMillis.length, documents.getSize()) - 1; index >= 0; index--) {
-            if (sentAtMillis[index] > stragglerMillis) {
+            if (isWitness(index, stragglerMillis)) {
                 witnessIndex = index;
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean isWitness(int index, int stragglerMillis) {
+        return sentAtMillis[index] > stragglerMillis && !isSpeculative.test(index);
     }
 
     private String findPodKey(int index) {

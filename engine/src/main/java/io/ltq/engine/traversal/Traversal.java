@@ -109,7 +109,7 @@ public final class Traversal {
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         feed = new EvaluatorFeed(dictionary, documents, evaluator);
         prioritizer = new RequestPrioritizer(evaluator);
-        stragglers = new StragglerDetector(plan, documents, dictionary, prioritizer::isBackgroundRequest);
+        stragglers = new StragglerDetector(plan, documents, dictionary, prioritizer::isBackgroundRequest, this::isSpeculative);
         times = new RequestTimes(documents, dictionary, plan.startEpochMillis());
         refresh = plan.refresh();
         plan.rule().seeds().forEach(documents::addSeed);
@@ -148,6 +148,10 @@ public final class Traversal {
     /** Returns whether every demanded document has its outcome and top-k excludes those that remain. */
     public boolean hasOnlySpeculativeRequests() {
         return demand != null && demand.isExhausted();
+    }
+
+    private boolean isSpeculative(int index) {
+        return demand != null && demand.isSpeculative(index);
     }
 
     /** Does about {@code stepBudget} steps, a step being one triple or one transition. */

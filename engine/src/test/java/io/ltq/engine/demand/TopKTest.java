@@ -73,6 +73,24 @@ class TopKTest {
         assertThat(simulation.getScheduler().getElapsedMillis()).isEqualTo(4 * 10);
     }
 
+    /** The first listing has the oldest posts. Its eight requests are open from 310 ms on, and would be recent until 910 ms. */
+    @Test
+    void settlesWithoutWaitingForSpeculativeRequests() {
+        createPods(index -> index < 280 ? 1 + index % 7 : 0);
+        Map<String, Integer> delaysByPath = Map.of("outbox0/", 290, "outbox7/", STALLED_MILLIS);
+        web.setDelayMillis(path -> path.matches("post28\\d")
+                ? STALLED_MILLIS
+                : delaysByPath.getOrDefault(path, path.startsWith("outbox") ? 400 : 10));
+        Simulation simulation = fixture.getSimulation();
+        QueryHandle query =
+                simulation.startQuery(DemandFixture.createRequest(FEED.formatted("")), simulation.createLog());
+
+        simulation.getScheduler().runUntil(() -> query.getSettlement() != null);
+
+        assertThat(simulation.getScheduler().getElapsedMillis()).isBetween(620L, 630L);
+        assertThat(query.getPreview().rows()).hasSizeGreaterThanOrEqualTo(18);
+    }
+
     @Test
     void replacesLeadersThatFailOrAreDenied() {
         createPods(index -> index % FOLLOWEE_COUNT);

@@ -149,6 +149,11 @@ public final class DemandExtractor implements LinkExtractor {
         return topK != null && !hasWork() && topK.isExhausted();
     }
 
+    /** Returns whether the open document at {@code index} would no longer be requested. */
+    public boolean isSpeculative(int index) {
+        return topK != null && topK.isDisplaced(documents.getDocument(index).getUrlTerm());
+    }
+
     /** Reports that no further response will be read. */
     public void closeInput() {
         isClosing = true;

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.demand;
 
+import java.util.function.IntConsumer;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.traversal.graph.LinkGate;
@@ -35,11 +36,11 @@ final class KeyGroup {
         return releasedCount < urlTerms.size();
     }
 
-    /** Releases the remaining links and returns their number. */
-    int releaseLinks(LinkGate gate) {
+    /** Passes the remaining links to {@code release} and returns their number. */
+    int releaseLinks(IntConsumer release) {
         int count = urlTerms.size() - releasedCount;
         while (hasUnreleasedLinks()) {
-            gate.releaseUrl(urlTerms.getInt(releasedCount++));
+            release.accept(urlTerms.getInt(releasedCount++));
         }
         return count;
     }

@@ -1,5 +1,6 @@
 package io.ltq.engine.traversal.demand;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.traversal.graph.Document;
@@ -46,6 +47,11 @@ final class TopKScheduler {
 
     private final IntSet listings = new IntOpenHashSet();
     private final BitSet leadingUrlTerms = new BitSet();
+    private final Int2IntMap bestKeysByReleasedUrl = new Int2IntOpenHashMap();
+
+    /** The last key of the window in which links were last released. */
+    private int lastWindowKey = NONE;
+
     private int candidateCount;
     private int releasedCount;
     private long extraRowCount;
@@ -101,6 +107,12 @@ final class TopKScheduler {
         return leadingUrlTerms;
     }
 
+    /** Returns whether {@code urlTerm} was released provisionally, and better keys have displaced it from the window since. */
+    boolean isDisplaced(int urlTerm) {
+        int key = bestKeysByReleasedUrl.getOrDefault(urlTerm, NONE);
+        return key != NONE && leaders.compareKeys(key, lastWindowKey) > 0 && !gate.isDemanded(urlTerm);
+    }
+
     /** Does about {@code stepBudget} steps, and returns at least 1. Requires {@link #hasWork}. */
     int runSteps(int stepBudget) {
         if (leaders.isUpdating()) {
@@ -127,7 +139,7 @@ final class TopKScheduler {
     long getRetainedBytes() {
         return leaders.getRetainedBytes()
                 + (long) BYTES_PER_GROUP * groups.size()
-                + (long) BYTES_PER_CANDIDATE * (candidateCount + newCandidates.size());
+                + (long) BYTES_PER_CANDIDATE * (candidateCount + releasedCount + newCandidates.size());
     }
 
     private int groupCandidates(int stepBudget) {
@@ -180,12 +192,21 @@ final class TopKScheduler {
         List<KeyGroup> window = listWindow();
         for (KeyGroup group : window) {
             if (group.hasUnreleasedLinks() && !group.isAfterThreshold(leaders)) {
-                releasedCount += group.releaseLinks(gate);
+                releaseGroup(group);
             }
+            lastWindowKey = group.key;
         }
         openDocuments.addNewDocuments();
         peakProvisionalCount = Math.max(peakProvisionalCount, openDocuments.getProvisionalCount());
         return window.size();
+    }
+
+    private void releaseGroup(KeyGroup group) {
+        releasedCount += group.releaseLinks(urlTerm -> {
+            bestKeysByReleasedUrl.mergeInt(
+                    urlTerm, group.key, (first, second) -> leaders.compareKeys(first, second) <= 0 ? first : second);
+            gate.releaseUrl(urlTerm);
+        });
     }
 
     private boolean isReviewDue() {
@@ -204,7 +225,7 @@ final class TopKScheduler {
             KeyGroup group = remainingGroups.next();
             if (!group.isAfterThreshold(leaders)) {
                 group.collectUrlTerms(leadingUrlTerms);
-                releasedCount += isClosed && !hasChanges ? group.releaseLinks(gate) : 0;
+                releasedCount += isClosed && !hasChanges ? group.releaseLinks(gate::releaseUrl) : 0;
                 hasUnreleasedLeaders |= group.hasUnreleasedLinks();
             } else {
                 isRestExcluded = leaders.areDateTimes(group.key, groups.lastKey());
