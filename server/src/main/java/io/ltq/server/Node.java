@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import io.ltq.server.directory.QueryTracer;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.coordinator.CoordinatorClients;
@@ -49,6 +50,10 @@ final class Node implements AutoCloseable {
         this.config = config;
         this.resources = resources;
         NodeOptions options = config.options();
+        QueryTracer tracer = options.createTracer(config.self().nodeId());
+        if (tracer != null) {
+            resources.addResource(tracer);
+        }
         EngineThreads threads = EngineThreads.start(resources);
         CoordinatorClients coordinators =
                 new CoordinatorClients(config.coordinators(), config.api().certificates());
@@ -96,6 +101,9 @@ final class Node implements AutoCloseable {
                 logStore::isReady,
                 metrics.getRegistry(),
                 resources);
+        if (tracer != null) {
+            api.queryService.setTracer(tracer);
+        }
         logStore.pauseRetentionWhile(() -> !api.keys.hasCaughtUp());
         api.admission.addLoadListener(config.self(), membership::reportLoads);
         bindMetrics(metrics);

@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import io.ltq.server.directory.QueryTracer;
 import io.ltq.cluster.ClusterOptions;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.fetch.FetchOptions;
@@ -104,6 +105,14 @@ public final class NodeOptions {
             description = "The share of the CPU that admitted queries may use on average (default: 1).")
     double targetUtilization = 1;
 
+    @Option(
+            names = "--otlp-endpoint",
+            paramLabel = "URL",
+            description =
+                    "The base URL of an OpenTelemetry collector's OTLP/HTTP receiver, such as http://localhost:4318, for each query's spans.")
+    @Nullable
+    String otlpEndpoint;
+
     /** Returns the arguments that give a node these options, in any working directory. */
     public List<String> toArguments() {
         CommandSpec defaults = CommandSpec.forAnnotatedObject(new NodeOptions());
@@ -124,6 +133,16 @@ public final class NodeOptions {
             throw new IllegalArgumentException("--target-utilization must be in (0, 1], got " + targetUtilization);
         }
         return targetUtilization;
+    }
+
+    /** Returns null without an endpoint, and then loads no class of the SDK. */
+    @Nullable
+    QueryTracer createTracer(String nodeId) {
+        if (otlpEndpoint != null && !otlpEndpoint.matches("(?i)https?://[^\\s?#]+")) {
+            throw new IllegalArgumentException(
+                    "--otlp-endpoint must be a URL such as http://localhost:4318, got '" + otlpEndpoint + "'");
+        }
+        return otlpEndpoint == null ? null : new QueryTracer(otlpEndpoint, nodeId);
     }
 
     AuthConfig toAuthConfig(String nodeUrl) {

@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import io.ltq.server.directory.QueryTracer;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
@@ -36,6 +37,7 @@ final class QueryService implements AutoCloseable {
     private final AdmissionController admission;
     private final LocalQueries localQueries;
     private final QueryLauncher launcher;
+    private final QueryRecorder recorder;
     private final PartitionDetector partitionDetector;
     private final ExecutorService workers = ThreadPools.createCpuPool("ltq-launcher");
     private final ScheduledExecutorService maintenance =
@@ -50,6 +52,7 @@ final class QueryService implements AutoCloseable {
         this.cluster = cluster;
         this.admission = admission;
         this.localQueries = localQueries;
+        this.recorder = recorder;
         launcher = new QueryLauncher(cluster, engine, admission, localQueries, recorder, workers);
         partitionDetector = new PartitionDetector(cluster.membership(), admission::countPeerReports);
         long intervalMillis = ClusterTimes.TICK_INTERVAL.toMillis();
@@ -60,12 +63,16 @@ final class QueryService implements AutoCloseable {
     /** Creates the endpoints once, and returns the function that adds them to a router. */
     Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder, KeyRegistry keys) {
         QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
-        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, directory, forwarder);
+        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, directory, forwarder, recorder);
         Consumer<Router> queryRoutes = new QueryEndpoints(
-                authenticator, submitter, new QueryRouter(directory, forwarder, authenticator), keys)::addRoutes;
+                authenticator, submitter, new QueryRouter(directory, forwarder, authenticator, recorder), keys)::addRoutes;
         return queryRoutes
                 .andThen(keys::addRoutes)
                 .andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);
+    }
+
+    void setTracer(QueryTracer tracer) {
+        recorder.setTracer(tracer);
     }
 
     boolean isIdle() {

@@ -1,5 +1,8 @@
 package io.ltq.server.directory;
 
+import org.jspecify.annotations.Nullable;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.TraceParent;
 import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
@@ -32,6 +35,7 @@ public final class QueryRecorder {
     private final Timer firstResultTimer;
     private final Timer durationTimer;
     private final Map<QueryDelay.Cause, Timer> delayTimers = new EnumMap<>(QueryDelay.Cause.class);
+    private volatile @Nullable QueryTracer tracer;
 
     public QueryRecorder(MeterRegistry registry, Logger logger) {
         this.logger = logger;
@@ -52,6 +56,11 @@ public final class QueryRecorder {
         }
     }
 
+    /** Exports the spans of the queries that start from now on. */
+    public void setTracer(QueryTracer tracer) {
+        this.tracer = tracer;
+    }
+
     /** Records that {@code query} runs here; {@code cause} is {@code submission} or {@code takeover}. */
     void recordStart(QueryHandle query, String cause) {
         registry.counter("ltq.queries.started", "cause", cause).increment();
@@ -65,6 +74,24 @@ public final class QueryRecorder {
         }
         query.getStopFuture()
                 .thenRun(() -> recordStop(query, cause, Duration.ofNanos(System.nanoTime() - startedAtNanos)));
+        if (tracer != null) {
+            tracer.recordStart(query, cause);
+        }
+    }
+
+    /** Records that {@code call} has reached {@code query}. The call that made it run here gives its span a parent. */
+    public void recordCall(ApiCall call, QueryHandle query) {
+        if (tracer != null) {
+            tracer.traceQuery(query, TraceParent.findHeader(call.getRequest()));
+        }
+    }
+
+    /** Requires that {@code query} has stopped. */
+    static String getOutcome(QueryHandle query) {
+        if (query.getTerminalEvent() instanceof QueryEvent.End end) {
+            return end.status().getWireName();
+        }
+        return query.isAbandoned() ? "abandoned" : "failed";
     }
 
     private Timer createHistogram(String name, String description, String... tags) {
@@ -92,10 +119,8 @@ public final class QueryRecorder {
     }
 
     private void recordStop(QueryHandle query, String cause, Duration duration) {
-        String outcome = query.isAbandoned() ? "abandoned" : "failed";
-        if (query.getTerminalEvent() instanceof QueryEvent.End end) {
-            outcome = end.status().getWireName();
-        } else if (query.getTerminalEvent() instanceof QueryEvent.Failure failure) {
+        String outcome = getOutcome(query);
+        if (query.getTerminalEvent() instanceof QueryEvent.Failure failure) {
             logger.atWarn()
                     .addKeyValue("query_id", query.getIdPrefix())
                     .addKeyValue("code", failure.code().getWireName())

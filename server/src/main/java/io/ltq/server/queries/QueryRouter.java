@@ -1,5 +1,6 @@
 package io.ltq.server.queries;
 
+import io.ltq.server.directory.QueryRecorder;
 import com.google.common.collect.Comparators;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -28,9 +29,11 @@ public final class QueryRouter {
 
     private final QueryDirectory directory;
     private final Forwarder forwarder;
+    private final QueryRecorder recorder;
     private final RenewalVerifier renewals;
 
-    public QueryRouter(QueryDirectory directory, Forwarder forwarder, Authenticator authenticator) {
+    public QueryRouter(QueryDirectory directory, Forwarder forwarder, Authenticator authenticator, QueryRecorder recorder) {
+        this.recorder = recorder;
         this.directory = directory;
         this.forwarder = forwarder;
         renewals = new RenewalVerifier(authenticator);
@@ -65,12 +68,16 @@ public final class QueryRouter {
             Identity owner,
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
+        Function<QueryLocation.Local, Future<Void>> recordingResponder = local -> {
+            recorder.recordCall(call, local.query());
+            return responder.apply(local);
+        };
         CompletableFuture<QueryLocation> lookup = call.isForwarded()
                 ? directory.locateForwardedQuery(queryId, owner, intent)
                 : directory.locateQuery(queryId, owner, intent);
         return awaitLookup(call, lookup).compose(location -> {
             if (call.isForwarded() || !(location instanceof QueryLocation.Remote remote)) {
-                return responder.apply(requireLocal(location));
+                return recordingResponder.apply(requireLocal(location));
             }
             return forwarder
                     .forwardCall(call, remote.member(), getAttemptTimeout(call))
@@ -78,7 +85,7 @@ public final class QueryRouter {
                                     && released.getQueryId().equals(queryId)
                             ? awaitLookup(call, directory.locateReleasedQuery(queryId, owner, intent, remote.writer()))
                                     .map(QueryRouter::requireLocal)
-                                    .compose(responder)
+                                    .compose(recordingResponder)
                             : Future.failedFuture(failure));
         });
     }

@@ -1,5 +1,6 @@
 package io.ltq.server.queries;
 
+import io.ltq.server.directory.QueryRecorder;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.Member;
@@ -43,13 +44,16 @@ public final class QuerySubmitter {
     private final AdmissionController admission;
     private final QueryLauncher launcher;
     private final Forwarder forwarder;
+    private final QueryRecorder recorder;
 
     public QuerySubmitter(
             Readiness readiness,
             AdmissionController admission,
             QueryLauncher launcher,
             QueryDirectory directory,
-            Forwarder forwarder) {
+            Forwarder forwarder,
+            QueryRecorder recorder) {
+        this.recorder = recorder;
         this.directory = directory;
         this.readiness = readiness;
         this.admission = admission;
@@ -161,6 +165,7 @@ public final class QuerySubmitter {
                             readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
                             () -> startQuery()
                                     .onSuccess(query -> TraceParent.logQuery(call, query))
+.onSuccess(query -> recorder.recordCall(call, query))
                                     .compose(responder))
                     .<Void>mapEmpty()
                     .recover(failure -> Future.failedFuture(
