@@ -47,7 +47,11 @@ public final class StragglerDetector {
     private boolean isDisabled;
 
     StragglerDetector(
-            TraversalPlan plan, DocumentTable documents, TermDictionary dictionary, IntPredicate isBackground, IntPredicate isSpeculative) {
+            TraversalPlan plan,
+            DocumentTable documents,
+            TermDictionary dictionary,
+            IntPredicate isBackground,
+            IntPredicate isSpeculative) {
         this.isSpeculative = isSpeculative;
         this.isBackground = isBackground;
         this.documents = documents;

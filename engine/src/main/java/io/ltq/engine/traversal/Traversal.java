@@ -82,6 +82,9 @@ public final class Traversal {
     private int nextSkipIndex;
     private int nextSupplierIndex;
     private long totalStepCount;
+    /** Top-k then waits for {@link #sendRequests}, or it would request the members of a listing that reused ones displace at once. */
+    private boolean mayHaveReusableLinks;
+
     private int nowMillis;
 
     /**
@@ -109,7 +112,8 @@ public final class Traversal {
         requiredFirst = new RequiredFirstQueue(plan, frontier::addDocument);
         feed = new EvaluatorFeed(dictionary, documents, evaluator);
         prioritizer = new RequestPrioritizer(evaluator);
-        stragglers = new StragglerDetector(plan, documents, dictionary, prioritizer::isBackgroundRequest, this::isSpeculative);
+        stragglers = new StragglerDetector(
+                plan, documents, dictionary, prioritizer::isBackgroundRequest, this::isSpeculative);
         times = new RequestTimes(documents, dictionary, plan.startEpochMillis());
         refresh = plan.refresh();
         plan.rule().seeds().forEach(documents::addSeed);
@@ -142,7 +146,7 @@ public final class Traversal {
                 || documents.getRedirects().hasDecision()
                 || loader.hasWork()
                 || hasDocumentsToSkip()
-                || (demand != null && demand.hasIdleWork());
+                || (demand != null && demand.hasIdleWork() && !mayHaveReusableLinks);
     }
 
     /** Returns whether every demanded document has its outcome and top-k excludes those that remain. */
@@ -180,6 +184,7 @@ public final class Traversal {
      * until the responses to the others are processed.
      */
     public boolean sendRequests() {
+        mayHaveReusableLinks = false;
         if (refresh != null && refresh.resolveChangedDocuments(nowMillis)) {
             return refresh.sendPrefetches(nowMillis);
         }
@@ -297,6 +302,7 @@ public final class Traversal {
             Reason unrequestedReason = frontier.isBudgetExhausted() ? Reason.MAX_DOCUMENTS : reason;
             stopOutcomes =
                     new StopOutcomes(DocumentOutcome.ofReason(reason), DocumentOutcome.ofReason(unrequestedReason));
+            mayHaveReusableLinks = false;
             loader.stopLoading();
             documents.getRedirects().failDeferredRedirects();
             if (demand != null) {
@@ -511,6 +517,7 @@ public final class Traversal {
     private void publishOutcome(Document document, DocumentOutcome outcome) {
         if (refresh != null) {
             refresh.settleDocument(document, documents.getPages().findUrlTerm(document));
+            mayHaveReusableLinks = refresh.allowsReuse() && stopOutcomes == null;
         }
         required.onDocumentSettled(document);
         extractor.onDocumentSettled(document);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Completeness;
 import io.ltq.api.Reason;
+import io.ltq.engine.execution.Caller;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.simulation.SimulatedWeb;
@@ -89,6 +90,34 @@ class TopKTest {
 
         assertThat(simulation.getScheduler().getElapsedMillis()).isBetween(620L, 630L);
         assertThat(query.getPreview().rows()).hasSizeGreaterThanOrEqualTo(18);
+    }
+
+    /** The user's own listing has the oldest posts, and is one link closer to the seed than the others. */
+    @Test
+    void nextPageRequestsNothingThatReusedListingsDisplace() {
+        createPods(index -> index < 280 ? 1 + index % 7 : 0);
+        web.putTurtle(
+                "me",
+                IntStream.range(1, FOLLOWEE_COUNT)
+                        .mapToObj("<me> :follows <friend%d> . "::formatted)
+                        .collect(Collectors.joining("", "<me> :follows <me> ; :outbox <outbox0/> . ", "")));
+        Simulation simulation = fixture.getSimulation();
+        QueryHandle firstPage = simulation.runQuery(
+                DemandFixture.createRequest(FEED.formatted("")).setRetainDocuments(true));
+        web.getRequestedPaths().clear();
+        String filter = "FILTER(?time NOT IN (%s))"
+                .formatted(IntStream.concat(IntStream.range(0, 20), IntStream.range(280, 288))
+                        .mapToObj(index -> "'%s'^^<%s>"
+                                .formatted(Instant.ofEpochSecond(1_800_000_000L - index), XSD.dateTime.getURI()))
+                        .collect(Collectors.joining(",")));
+
+        simulation.finishQuery(simulation.startRefresh(
+                DemandFixture.createRequest(FEED.formatted(filter)).setReuseSeconds(60),
+                firstPage,
+                Caller.ANONYMOUS,
+                simulation.createLog()));
+
+        assertThat(web.getRequestedPaths()).hasSizeBetween(1, 20).allMatch(path -> path.matches("post[23]\\d"));
     }
 
     @Test

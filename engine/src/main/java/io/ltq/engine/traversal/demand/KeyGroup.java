@@ -1,11 +1,11 @@
 package io.ltq.engine.traversal.demand;
 
-import java.util.function.IntConsumer;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.traversal.graph.LinkGate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /** The links that a threshold before {@link #key} would hold back. Confined to the query's thread. */
 final class KeyGroup {

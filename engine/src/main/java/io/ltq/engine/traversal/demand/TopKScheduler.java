@@ -1,11 +1,11 @@
 package io.ltq.engine.traversal.demand;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import static io.ltq.engine.rdf.TermDictionary.NONE;
 
 import io.ltq.engine.traversal.graph.Document;
 import io.ltq.engine.traversal.graph.DocumentTable;
 import io.ltq.engine.traversal.graph.LinkGate;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
