@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class OutboundQueue {
     private static final int BUFFER_BYTES = 64 * 1024;
     private static final int MAX_BUFFER_COUNT = 8;
+    private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
     private static final int BACKGROUND_INTERVAL_COUNT = 4;
 
     /** A buffer with less room than this is complete, so that an ordinary document does not make it grow. */
@@ -195,7 +196,7 @@ final class OutboundQueue {
     private void scheduleFlush(long nowNanos) {
         if (!hasTimedFlush) {
             hasTimedFlush = true;
-            long delayNanos = FlushInterval.getDelayNanos(context.countPeers(), nowNanos);
+            long delayNanos = FlushInterval.getDelayNanos(context.countPeers(), CORE_COUNT, nowNanos);
             channel.eventLoop().schedule(() -> flushMessages(true), delayNanos, TimeUnit.NANOSECONDS);
         }
     }

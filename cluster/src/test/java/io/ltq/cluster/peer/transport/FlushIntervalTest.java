@@ -8,9 +8,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FlushIntervalTest {
     @ParameterizedTest
-    @CsvSource({"2, 7", "59, 17", "90, 27", "900, 37"})
-    void delaysFlushToThePhaseOfAnIntervalThatGrowsWithThePeers(int peerCount, int expectedDelayMs) {
-        assertThat(FlushInterval.getDelayNanos(peerCount, MILLISECONDS.toNanos(67)))
+    @CsvSource({"2, 4, 7", "59, 4, 17", "59, 2, 17", "90, 4, 27", "900, 4, 37", "119, 8, 17", "239, 16, 17"})
+    void delaysFlushToThePhaseOfAnIntervalThatGrowsWithThePeersPerCore(
+            int peerCount, int coreCount, int expectedDelayMs) {
+        assertThat(FlushInterval.getDelayNanos(peerCount, coreCount, MILLISECONDS.toNanos(67)))
                 .isEqualTo(MILLISECONDS.toNanos(expectedDelayMs));
     }
 }
