@@ -1,6 +1,5 @@
 package io.ltq.server;
 
-import io.ltq.server.directory.QueryTracer;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.coordinator.CoordinatorClients;
@@ -16,6 +15,7 @@ import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.Machine;
 import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.QueryRecorder;
+import io.ltq.server.directory.QueryTracer;
 import io.ltq.server.http.JsonBodies;
 import io.ltq.server.http.StaticResources;
 import io.ltq.server.operator.HealthEndpoints;

@@ -1,10 +1,10 @@
 package io.ltq.server;
 
-import io.ltq.server.directory.QueryTracer;
 import io.ltq.cluster.ClusterOptions;
 import io.ltq.cluster.log.LogStoreConfig;
 import io.ltq.fetch.FetchOptions;
 import io.ltq.server.auth.AuthConfig;
+import io.ltq.server.directory.QueryTracer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

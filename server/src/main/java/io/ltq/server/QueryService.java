@@ -1,6 +1,5 @@
 package io.ltq.server;
 
-import io.ltq.server.directory.QueryTracer;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.engine.execution.QueryEngine;
 import io.ltq.engine.execution.QueryHandle;
@@ -12,6 +11,7 @@ import io.ltq.server.directory.PartitionDetector;
 import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.QueryRecorder;
+import io.ltq.server.directory.QueryTracer;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.idempotency.KeyRegistry;
 import io.ltq.server.queries.QueryEndpoints;
@@ -63,9 +63,11 @@ final class QueryService implements AutoCloseable {
     /** Creates the endpoints once, and returns the function that adds them to a router. */
     Consumer<Router> createRoutes(Vertx vertx, Authenticator authenticator, Forwarder forwarder, KeyRegistry keys) {
         QueryDirectory directory = new QueryDirectory(cluster, localQueries, launcher, workers);
-        QuerySubmitter submitter = new QuerySubmitter(cluster.readiness(), admission, launcher, directory, forwarder, recorder);
+        QuerySubmitter submitter =
+                new QuerySubmitter(cluster.readiness(), admission, launcher, directory, forwarder, recorder);
         Consumer<Router> queryRoutes = new QueryEndpoints(
-                authenticator, submitter, new QueryRouter(directory, forwarder, authenticator, recorder), keys)::addRoutes;
+                        authenticator, submitter, new QueryRouter(directory, forwarder, authenticator, recorder), keys)
+                ::addRoutes;
         return queryRoutes
                 .andThen(keys::addRoutes)
                 .andThen(new SparqlEndpoint(vertx, authenticator, submitter)::addRoutes);

@@ -1,6 +1,5 @@
 package io.ltq.server;
 
-import io.ltq.server.directory.QueryTracer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -10,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.ApiClient.Reply;
 import io.ltq.server.TestCluster.TestNode;
+import io.ltq.server.directory.QueryTracer;
 import io.opentelemetry.proto.collector.trace.v1.ExportTraceServiceRequest;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.Span;
@@ -72,7 +72,10 @@ class QueryTracingTest {
         stream.awaitEvent("row");
         cluster.pods.releaseHeldDocument();
         stream.awaitEvent("end");
-        assertThat(peer.client().withToken(token).get(stream.path() + "/results").status())
+        assertThat(peer.client()
+                        .withToken(token)
+                        .get(stream.path() + "/results")
+                        .status())
                 .isEqualTo(200);
 
         List<Span> spans = flushSpans();
@@ -80,7 +83,9 @@ class QueryTracingTest {
         Span query = findSpan(spans, "query");
         assertThat(formatId(query.getParentSpanId().toByteArray())).isEqualTo(PARENT_ID);
         assertThat(getAttributes(query))
-                .containsEntry("ltq.query_id", stream.getQueryId().substring(0, stream.getQueryId().length() / 3))
+                .containsEntry(
+                        "ltq.query_id",
+                        stream.getQueryId().substring(0, stream.getQueryId().length() / 3))
                 .containsEntry("ltq.cause", "submission")
                 .containsEntry("ltq.outcome", "complete")
                 .containsEntry("ltq.documents_read", "2");
@@ -97,9 +102,10 @@ class QueryTracingTest {
                 .allMatch(span -> formatId(span.getTraceId().toByteArray()).equals(TRACE_ID))
                 .extracting(Span::getName)
                 .isSubsetOf("query", "end_path", "last_row_path", "engine", "permit", "pod");
-        assertThat(exports).allSatisfy(export -> assertThat(export.toByteString().toString(ISO_8859_1))
-                .contains("node-7")
-                .doesNotContain(token, "alice", FakePods.ORIGIN, "held", "value", stream.getQueryId()));
+        assertThat(exports)
+                .allSatisfy(export -> assertThat(export.toByteString().toString(ISO_8859_1))
+                        .contains("node-7")
+                        .doesNotContain(token, "alice", FakePods.ORIGIN, "held", "value", stream.getQueryId()));
     }
 
     @Test

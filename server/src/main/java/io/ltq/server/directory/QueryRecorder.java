@@ -1,12 +1,11 @@
 package io.ltq.server.directory;
 
-import org.jspecify.annotations.Nullable;
-import io.ltq.server.http.ApiCall;
-import io.ltq.server.http.TraceParent;
 import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.server.http.ApiCall;
+import io.ltq.server.http.TraceParent;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.spi.LoggingEventBuilder;
 

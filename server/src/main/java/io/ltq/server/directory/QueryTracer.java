@@ -1,6 +1,5 @@
 package io.ltq.server.directory;
 
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryEvent;
@@ -19,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
  * Exports each execution of a query over OTLP, as a span with its {@link CriticalPath} below it. All spans are created

@@ -1,6 +1,5 @@
 package io.ltq.server.queries;
 
-import io.ltq.server.directory.QueryRecorder;
 import com.google.common.collect.Comparators;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
@@ -11,6 +10,7 @@ import io.ltq.server.directory.Failures;
 import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.directory.QueryRecorder;
 import io.ltq.server.directory.QueryReleasedException;
 import io.ltq.server.directory.UnverifiedRenewalException;
 import io.ltq.server.http.ApiCall;
@@ -32,7 +32,8 @@ public final class QueryRouter {
     private final QueryRecorder recorder;
     private final RenewalVerifier renewals;
 
-    public QueryRouter(QueryDirectory directory, Forwarder forwarder, Authenticator authenticator, QueryRecorder recorder) {
+    public QueryRouter(
+            QueryDirectory directory, Forwarder forwarder, Authenticator authenticator, QueryRecorder recorder) {
         this.recorder = recorder;
         this.directory = directory;
         this.forwarder = forwarder;

@@ -1,6 +1,5 @@
 package io.ltq.server.queries;
 
-import io.ltq.server.directory.QueryRecorder;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.QueryRequest;
 import io.ltq.cluster.Member;
@@ -14,6 +13,7 @@ import io.ltq.server.directory.QueryDirectory;
 import io.ltq.server.directory.QueryIntent;
 import io.ltq.server.directory.QueryLauncher;
 import io.ltq.server.directory.QueryLocation;
+import io.ltq.server.directory.QueryRecorder;
 import io.ltq.server.directory.Readiness;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
@@ -165,7 +165,7 @@ public final class QuerySubmitter {
                             readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
                             () -> startQuery()
                                     .onSuccess(query -> TraceParent.logQuery(call, query))
-.onSuccess(query -> recorder.recordCall(call, query))
+                                    .onSuccess(query -> recorder.recordCall(call, query))
                                     .compose(responder))
                     .<Void>mapEmpty()
                     .recover(failure -> Future.failedFuture(
