@@ -27,7 +27,7 @@ All processes shared four cores of a busy 32-core guest, on JDK 25. The same cod
 | Rows become JSON from their stored bytes (`RowEncoder`) | Encoding all events: 3.9 to 2.7 ms in the pair. Most of the rest is Jackson on previews and other events |
 | With `Ltq-First-Attempt`, the traversal overlaps with the key's ballot | See below |
 | A forward connection is pinged only while it has an open or failed call, or every 32 s | Not measured. By calculation, each of 60 nodes sent and answered 30 pings a second, and now about 2 while calls are short |
-| The manifest is written without views and outcomes as objects, and the search for an unfollowed link tests each subject once | 1,347 to 1,213 bytes allocated per document in `InterleavedHomepagesBenchmark`. No gain in time is established: the new build ran under the profiler, and was slower in all seven rounds |
+| The manifest is written without views and outcomes as objects, and the search for an unfollowed link tests each subject once | 1,347 to 1,213 bytes allocated per document in `InterleavedHomepagesBenchmark`. No gain in time: twelve simultaneous rounds had ratios of 0.84-1.12, with a median of 1.00 |
 | Query loops park instead of polling | In a loop of empty tasks, 54 to 51 µs per wake-up at the median of five rounds, and 25 to 23 for the waker. Not measured in a node |
 
 A forged token now costs the API's loop a verification, about as much as the rest of a refused request. Tokens of unlisted issuers, whose keys a sender can choose, and DPoP proofs stay in the pool.
