@@ -22,6 +22,10 @@ been right, and then one in 32. An independent test, run by a model, got `comple
 (`providers-default-backend-answers`). Repeating all such responses was expected to cost a handshake for 2% of the documents. It costs 2.1-2.7 connections per 1,000 documents,
 in a world of 10,000 pods, against 1.6-2.5 with sampling among 100,000.
 
+The same test then made the default backend a pod that ignores the authority, and got its document for 60 other hosts. Requesting a path under the random name would detect that, but outside any
+pod's permits, and it would reject servers whose paths already name the pod. `BackendCheck` instead reads documents of different hosts over both kinds of connection. Sharing begins after three distinct
+documents, or eight of any kind, were equal. That delays it by about a second.
+
 ## Figures
 `benchmarks/providers/run plain subdomains ...`: one node on three cores of a machine whose 32 cores were all busy, 2 homepages a second for 20 s per run, the cases
 alternating on one warm node. At this rate wake-ups make plain HTTP/2 about twice as costly as under load, which flatters every ratio.
@@ -38,6 +42,6 @@ The locator's gain was not measured by itself.
 - **Coverage was 97.6-99.6%** in the last row, against 99.99% for plain. A simulated pod never answers the requests from its stall, so after its recovery it is skipped until its next
   probe. At a path-based provider any other pod's response ends that. A `direct-origin` holds no permits.
 - Names under `.localhost` need no DNS. A real provider costs one lookup per host and 30 s, which was not measured.
-- A default backend that answers another host's URL with RDF of its own cannot be detected. It has that host's address and certificate, so it would mislead a browser too.
+- A default backend that serves most hosts rightly, and answers the others' URLs with wrong RDF, is not detected. It has that host's address and certificate, so it would mislead a browser too.
 - A default backend receives credentials, which is why a bearer token must be allowed for the whole wildcard.
 - HTTP/1.1 shares nothing.

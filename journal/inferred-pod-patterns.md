@@ -17,6 +17,9 @@ An inferred pod is split from the origin like a discovered one, so it is charged
 | **The origin's owner infers it** | Built. No pod changes its owner. Containers reach the other nodes with the roots, and the log names the pattern to declare |
 | Store it across restarts | Not built: inferring it again takes about 2 s |
 
+## Figures
+`benchmarks/providers/run no-pattern`, one run of 20 s on one node, from first contact with 16 origins: the sampled coverage was 89%, against 100% with the pattern. The first queries are among those sampled.
+
 ## What remains
 - One event loop serves an undeclared origin, so a large provider still needs its pattern. `ltq cluster status` does not name such origins.
 - A member that holds several storages, such as `/teams/`, becomes one pod unless one of them was discovered first. That is slower, and within the limit.

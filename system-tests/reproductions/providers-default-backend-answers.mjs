@@ -14,6 +14,7 @@ const PORT = h.BASE_PORT + 1;
 /** The default backend of each provider, by its domain. That of `mixed` hosts the pods whose names start with "common". */
 const DEFAULT_BACKENDS = {
   page: (host, request, response) => response.writeHead(200, { 'content-type': 'text/html' }).end('<h1>Sign up</h1>'),
+  pod: (host, request, response) => servePod('first-pod', request, response),
   redirect: (host, request, response) => response.writeHead(302, { location: `https://www.redirect.localhost:${PORT}/sign-up` }).end(),
   mixed: (host, request, response) => host.startsWith('common') ? servePod(host, request, response) : response.writeHead(404).end(),
 };
@@ -50,16 +51,16 @@ await h.runScenario(async () => {
   }
 
   const violations = [];
-  // Dead links at the provider's ordinary hosts.
-  for (const round of g.createRange(3)) await readHosts(`common${round}`, 'mixed', '/missing');
+  // Documents and dead links at the provider's ordinary hosts.
+  for (const round of g.createRange(6)) await readHosts(`common${round}`, 'mixed', round < 3 ? '/document' : '/missing');
   for (const domain of domains) {
-    for (const round of g.createRange(2)) {
+    for (const round of g.createRange(3)) {
       misdirectedTokenCount = 0;
       const hostCount = domain === 'mixed' ? 5 : HOST_COUNT;
       const { rows, end } = await readHosts(`own${round}`, domain, '/document', hostCount);
       const summary = `${domain}, round ${round}: ${end.status} with ${rows.length} of ${hostCount} rows, ${JSON.stringify(end.counts)}; the default backend got ${misdirectedTokenCount} tokens for other hosts`;
       console.log(summary);
-      if (rows.length < hostCount) violations.push(summary);
+      if (rows.filter(row => row.bindings.v.value.startsWith('own')).length < hostCount) violations.push(summary);
     }
   }
   return violations;

@@ -53,7 +53,7 @@ await h.runScenario(async () => {
 
   const violations = [];
   for (const domain of domains) {
-    for (const [round, group] of ['first', 'first', 'second', 'second'].entries()) {
+    for (const [round, group] of ['first', 'first', 'first', 'second', 'second'].entries()) {
       const hosts = Array.from({ length: HOST_COUNT }, (_, index) => `${group}${round}-${index}.${domain}.localhost`);
       const { rows, end } = await h.runQuery(nodes[0],
         { query: 'SELECT ?host { ?document <urn:x:host> ?host }', seeds: hosts.map(host => `https://${host}:${PROXY_PORT}/document`) });
@@ -62,8 +62,8 @@ await h.runScenario(async () => {
         .filter(([host, serverName]) => hosts.includes(host) && host !== serverName).length;
       const summary = `${domain}, round ${round}: ${end?.status}, ${readCount} of ${HOST_COUNT} hosts read, ${sharedCount} requests over shared connections`;
       console.log(summary);
-      const expectsSharing = domain !== 'closed' && (round < 3 || h.IS_CONTROL);
-      if (readCount < HOST_COUNT || (round > 0 && expectsSharing !== (sharedCount > 0))) violations.push(summary);
+      const expectsSharing = domain !== 'closed' && (round < 4 || h.IS_CONTROL);
+      if (readCount < HOST_COUNT || (round > 1 && expectsSharing !== (sharedCount > 0))) violations.push(summary);
       await h.sleep(1000);
     }
   }

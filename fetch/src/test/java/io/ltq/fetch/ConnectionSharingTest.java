@@ -11,7 +11,9 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.netty.util.NetUtil;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,22 @@ class ConnectionSharingTest extends LoopbackFixture {
 
         assertReadsAllHosts("otherlater");
         assertThat(listCalls("otherlater")).hasSize(HOST_COUNT).noneMatch(ConnectionSharingTest::isShared);
+    }
+
+    @Test
+    void sharesNothingWithDefaultBackendThatIgnoresAuthority() throws Exception {
+        startProvider(
+                Protocol.HTTP_2,
+                call -> call.sendResponse(200, (isShared(call) ? "first0" : getHostLabel(call)).getBytes(UTF_8)));
+
+        for (int round = 0;
+                server.calls.stream().filter(ConnectionSharingTest::isShared).count() < 4;
+                round++) {
+            assertThat(round).as("rounds without samples").isLessThan(20);
+            assertReadsAllHosts(round == 0 ? "first" : "round" + round + "-");
+        }
+
+        assertReadsAllHosts("last");
     }
 
     @Test
@@ -159,16 +177,17 @@ class ConnectionSharingTest extends LoopbackFixture {
 
     /** Reads new hosts until both event loops share their connections. */
     private void waitUntilShared() {
-        while (server.calls.stream()
-                        .filter(ConnectionSharingTest::isShared)
-                        .map(Call::getConnection)
-                        .distinct()
-                        .count()
-                < 2) {
+        Set<Object> sharedConnections = new HashSet<>();
+        while (sharedConnections.size() < 2) {
             assertThat(primingCount)
                     .as("hosts read without two shared connections")
                     .isLessThan(1000);
             getBodyText(fetchDocument(getUrl("priming" + primingCount++)));
+            // A sample is followed by a request over its host's own connection.
+            Call lastCall = server.calls.get(server.calls.size() - 1);
+            if (isShared(lastCall)) {
+                sharedConnections.add(lastCall.getConnection());
+            }
         }
     }
 

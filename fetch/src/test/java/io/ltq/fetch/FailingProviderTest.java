@@ -1,7 +1,7 @@
 package io.ltq.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,7 +15,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -36,13 +35,9 @@ class FailingProviderTest extends LoopbackFixture {
         AtomicInteger queuedCount = new AtomicInteger();
         TestServer server = startServer(protocol, call -> {
             if (!call.path().startsWith("/stalled")) {
-                // The stride interleaves the two event loops' requests.
                 call.context()
                         .executor()
-                        .schedule(
-                                () -> call.sendTurtle(),
-                                50L * (queuedCount.getAndIncrement() * 37 % 100),
-                                MILLISECONDS);
+                        .schedule(() -> call.sendTurtle(), 50L * queuedCount.getAndIncrement(), MILLISECONDS);
             }
         });
         fetchTimeoutMs = 3000;
@@ -54,34 +49,34 @@ class FailingProviderTest extends LoopbackFixture {
         assertMissed(stalled.join(), Reason.TIMEOUT);
     }
 
-    @Test
-    void skipsPodsOfSilentServerUntilItReacts() throws Exception {
-        TestServer healthy = startServer(Protocol.HTTP_2, Call::sendTurtle);
-        try (PausingRelay relay = new PausingRelay(healthy.getPort())) {
-            List<String> origins = List.of(healthy.getOrigin(), relay.getOrigin());
-            policy = new FetchPolicy(
-                    origins.stream().map(origin -> origin + "/*/").toList(), origins, List.of(), origins, true);
-            fetchTimeoutMs = 3000;
-            fetchDocuments(createPodUrls(healthy.getOrigin(), 1), null);
-            timer.scheduleAtFixedRate(
-                    () -> startQuery(createPodUrls(healthy.getOrigin(), 10), null), 0, 100, MILLISECONDS);
-            relay.pauseResponses(SECONDS.toMillis(9));
-            startQuery(createPodUrls(relay.getOrigin(), 20), null);
-            Thread.sleep(2500);
-            fetchDocuments(createPodUrls(relay.getOrigin(), 20), null);
+    @ParameterizedTest
+    @EnumSource
+    void skipsPodsOfSilentServerUntilItReacts(Protocol protocol) {
+        String healthyOrigin = startServer(Protocol.HTTP_2, Call::sendTurtle).getOrigin();
+        CompletableFuture<Void> resumption = new CompletableFuture<>();
+        String silentOrigin = startServer(protocol, call -> {
+                    resumption.join();
+                    call.sendTurtle();
+                })
+                .getOrigin();
+        fetchTimeoutMs = 1000;
+        fetchDocuments(createPodUrls(healthyOrigin, 1), null);
+        timer.scheduleAtFixedRate(() -> startQuery(createPodUrls(healthyOrigin, 10), null), 0, 100, MILLISECONDS);
 
-            List<CompletableFuture<FetchResult>> results = startQuery(createPodUrls(relay.getOrigin(), 20), null);
-
-            results.subList(1, results.size())
-                    .forEach(result ->
-                            assertThat(result.join()).isEqualTo(new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0)));
-            assertThat(results.get(0).join())
-                    .as("the urgent request")
-                    .isNotEqualTo(new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
-            await().atMost(GENEROUS_TIMEOUT_MS, MILLISECONDS)
-                    .untilAsserted(() -> assertThat(fetchDocuments(createPodUrls(relay.getOrigin(), 20), null))
-                            .hasOnlyElementsOfType(FetchResult.Fetched.class));
+        try {
+            await().atMost(GENEROUS_TIMEOUT_MS, MILLISECONDS).untilAsserted(() -> {
+                List<FetchResult> results = fetchDocuments(createPodUrls(silentOrigin, 20), null);
+                assertMissed(results.get(0), Reason.TIMEOUT);
+                assertThat(results.subList(1, results.size()))
+                        .containsOnly(new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
+            });
+        } finally {
+            resumption.complete(null);
         }
+
+        await().atMost(FetchTimes.HINT_LIFETIME_NANOS / 2, NANOSECONDS)
+                .untilAsserted(() -> assertThat(fetchDocuments(createPodUrls(silentOrigin, 20), null))
+                        .hasOnlyElementsOfType(FetchResult.Fetched.class));
     }
 
     /** Returns one URL in each of {@code count} pods that no earlier call has named. */

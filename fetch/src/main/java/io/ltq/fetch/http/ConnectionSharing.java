@@ -15,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: until the shared server has served an RDF document of a host, none of its other responses for that host is a
  * result. A proxy that routes by the TLS server name leads to a default backend, which answers unknown hosts with any status.
+ * Its documents are no results either until it has passed its {@link BackendCheck}.
  *
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
@@ -47,6 +49,9 @@ final class ConnectionSharing {
 
     /** A host with more repeated requests uses its own connections for all. */
     private static final int MAX_REPEATED_URL_COUNT = SendAuthority.POD_PERMIT_COUNT;
+
+    /** A document from a shared connection, to be compared with the same user's from the host's own connection. */
+    private record Sample(SharedServer server, DocumentUrl url, String user, ByteBuffer hash) {}
 
     /** Where one host's requests go. */
     private static final class HostRoute {
@@ -66,8 +71,20 @@ final class ConnectionSharing {
         /** Until when the responses of {@link #server} are known to be this host's. */
         long trustedUntilNanos;
 
+        /** Whether a request was routed to {@link #server} for its {@link BackendCheck}. */
+        boolean sampled;
+
+        @Nullable
+        Sample sample;
+
         HostRoute(long createdNanos) {
             this.createdNanos = createdNanos;
+        }
+
+        void addRepeatedUrl(DocumentUrl url) {
+            repeatedUrls = repeatedUrls.isEmpty() ? new HashSet<>() : repeatedUrls;
+            repeatedUrls.add(url);
+            server = repeatedUrls.size() > MAX_REPEATED_URL_COUNT ? null : server;
         }
     }
 
@@ -129,7 +146,10 @@ final class ConnectionSharing {
         SharedServer server = pool.endpoint.server();
         HostRoute route = routes.get(exchange.getRules());
         if (server == null) {
-            if (route != null && route.repeatedUrls.contains(exchange.getUrl()) && isDocument(head)) {
+            if (route != null
+                    && route.sample == null
+                    && route.repeatedUrls.contains(exchange.getUrl())
+                    && isDocument(head)) {
                 recordMisdirection(route, nowNanos);
             }
             return false;
@@ -139,8 +159,9 @@ final class ConnectionSharing {
             recordMisdirection(route, nowNanos);
             return true;
         }
-        if (isDocument(head)) {
-            route.trustedUntilNanos = server.equals(route.server) ? nowNanos + HINT_LIFETIME_NANOS : 0;
+        if (isDocument(head) && (server.check.hasPassed() || head.getStatus() == HttpResponseStatus.OK.code())) {
+            route.trustedUntilNanos =
+                    server.equals(route.server) && server.check.hasPassed() ? nowNanos + HINT_LIFETIME_NANOS : 0;
             server.recordDocument(nowNanos);
             return false;
         }
@@ -151,10 +172,41 @@ final class ConnectionSharing {
             route.server = null;
             return false;
         }
-        route.repeatedUrls = route.repeatedUrls.isEmpty() ? new HashSet<>() : route.repeatedUrls;
-        route.repeatedUrls.add(exchange.getUrl());
-        route.server = route.repeatedUrls.size() > MAX_REPEATED_URL_COUNT ? null : route.server;
+        route.addRepeatedUrl(exchange.getUrl());
         return true;
+    }
+
+    /** Returns whether the body of a response that was not {@link #isMisdirected} goes to {@link #recordSample} instead of its exchange. */
+    static boolean isSample(OriginPool pool, int status) {
+        SharedServer server = pool.endpoint.server();
+        return server != null && !server.check.hasPassed() && status == HttpResponseStatus.OK.code();
+    }
+
+    void recordSample(Exchange exchange, SharedServer server, Body body) {
+        HostRoute route = routes.get(exchange.getRules());
+        route = route == null ? addRoute(exchange.getRules()) : route;
+        route.addRepeatedUrl(exchange.getUrl());
+        route.sample = new Sample(server, exchange.getUrl(), exchange.getUser(), ByteBuffer.wrap(body.sha256()));
+    }
+
+    /** Compares {@code body}, which came over a connection to its own host, with that host's sample. */
+    void compareSample(Exchange exchange, @Nullable Body body) {
+        HostRoute route = routes.get(exchange.getRules());
+        Sample sample = route == null ? null : route.sample;
+        if (route == null
+                || sample == null
+                || !sample.url().equals(exchange.getUrl())
+                || !sample.user().equals(exchange.getUser())) {
+            return;
+        }
+        route.sample = null;
+        if (body != null && sample.hash().equals(ByteBuffer.wrap(body.sha256()))) {
+            route.repeatedUrls.remove(sample.url());
+            sample.server().check.recordMatch(body.sha256());
+        } else {
+            route.server = null;
+            sample.server().recordMismatch(client.clock.getNanos());
+        }
     }
 
     void removeExpiredEntries(long nowNanos) {
@@ -254,11 +306,12 @@ final class ConnectionSharing {
 
     private void submitExchange(Exchange exchange, HostRoute route) {
         SharedServer server = route.server;
-        client.submitToServer(
-                exchange,
-                server != null && server.isSharing() && !route.repeatedUrls.contains(exchange.getUrl())
-                        ? server
-                        : null);
+        boolean shares = server != null && server.isSharing() && !route.repeatedUrls.contains(exchange.getUrl());
+        if (server != null && shares && !server.check.hasPassed()) {
+            shares = !route.sampled && server.check.tryBeginSample(client.clock.getNanos());
+            route.sampled |= shares;
+        }
+        client.submitToServer(exchange, shares ? server : null);
     }
 
     private List<SharedServer> listServers(OriginRules rules) {

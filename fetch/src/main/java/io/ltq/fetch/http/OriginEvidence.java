@@ -4,14 +4,12 @@ import static io.ltq.fetch.FetchTimes.GRACE_NANOS;
 import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 
+import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.http.congestion.AcceptQueueMonitor;
 import io.ltq.fetch.http.congestion.CongestionDetector;
 
 /** What all connections of one pool have shown. A reaction is due from it while the pool tries to connect. */
 final class OriginEvidence extends Evidence {
-    /** Slow documents among prompt ones make shorter runs of late responses. */
-    private static final int MIN_QUEUED_RESPONSE_COUNT = 4;
-
     final AcceptQueueMonitor acceptQueue = new AcceptQueueMonitor();
 
     /** When the newest HTTP/1.1 connection that has had a response was established. */
@@ -21,31 +19,35 @@ final class OriginEvidence extends Evidence {
     long latestServedSentNanos = -1;
 
     private final CongestionDetector loopCongestion;
+    private final ServerQueue serverQueue;
+    private final RunningClock clock;
     private long respondingUntilNanos;
     private long congestedUntilNanos;
     private long latestAnsweredSentNanos;
     private int consecutiveLateCount;
 
-    OriginEvidence(CongestionDetector loopCongestion) {
-        this.loopCongestion = loopCongestion;
+    OriginEvidence(PodHttpClient client, ServerQueue serverQueue) {
+        loopCongestion = client.congestion;
+        clock = client.clock;
+        this.serverQueue = serverQueue;
     }
 
     void recordResponse(long sentNanos, long nowNanos) {
         respondingUntilNanos = nowNanos + SILENCE_NANOS;
         latestAnsweredSentNanos = Math.max(latestAnsweredSentNanos, sentNanos);
-        consecutiveLateCount =
-                nowNanos - sentNanos < LATE_NANOS ? 0 : Math.min(consecutiveLateCount + 1, MIN_QUEUED_RESPONSE_COUNT);
+        consecutiveLateCount = nowNanos - sentNanos < LATE_NANOS
+                ? 0
+                : Math.min(consecutiveLateCount + 1, ServerQueue.SUSTAINED_LATE_COUNT);
+        if (consecutiveLateCount >= ServerQueue.MIN_LATE_COUNT) {
+            serverQueue.recordLateResponse(consecutiveLateCount, toMonotonic(sentNanos), toMonotonic(nowNanos));
+        }
         loopCongestion.recordResponse(sentNanos, nowNanos);
     }
 
-    /**
-     * Returns whether a request from {@code sentNanos} may be in the server's queue: the server keeps answering late, and has
-     * answered no request that was sent a second after it. See journal/failing-providers.md.
-     */
+    /** Returns whether a request from {@code sentNanos} may be waiting in the {@link ServerQueue}. */
     boolean mayBeQueued(long sentNanos, long nowNanos) {
-        return consecutiveLateCount == MIN_QUEUED_RESPONSE_COUNT
-                && hasResponseWithin(LATE_NANOS, nowNanos)
-                && latestAnsweredSentNanos < sentNanos + LATE_NANOS;
+        return latestAnsweredSentNanos < sentNanos + LATE_NANOS
+                && serverQueue.mayContain(toMonotonic(sentNanos), toMonotonic(nowNanos));
     }
 
     boolean isResponding(long nowNanos) {
@@ -73,5 +75,9 @@ final class OriginEvidence extends Evidence {
     /** Returns whether silence is no evidence against the server, because its path or all of this loop's paths are congested. */
     boolean isSilenceExcused(long nowNanos) {
         return isPathCongested(nowNanos) || loopCongestion.isCongested(nowNanos);
+    }
+
+    private long toMonotonic(long runningNanos) {
+        return clock.getMonotonicNanos() + runningNanos - clock.getNanos();
     }
 }

@@ -66,7 +66,7 @@ final class OriginPool {
         authority = endpoint.server() == null ? host : null;
         http1CommonHead = Http1Connection.encodeCommonHead(host);
         multiplexed = !isExclusive() && mayUseHttp2();
-        evidence = new OriginEvidence(client.congestion);
+        evidence = new OriginEvidence(client, client.resources.connectionHistory.getServerQueue(rules));
         opener = new ConnectionOpener(this, client);
         acceptProbe = new AcceptProbe(this);
     }

@@ -29,6 +29,8 @@ final class SharedServer {
      */
     final String serverName;
 
+    final BackendCheck check = new BackendCheck();
+
     private boolean sharing;
     private long expiryNanos;
     private long hostCount;
@@ -73,6 +75,13 @@ final class SharedServer {
     void recordDocument(long nowNanos) {
         hasServedDocument = true;
         expiryNanos = sharing ? nowNanos + UNSHARED_NANOS : expiryNanos;
+    }
+
+    void recordMismatch(long nowNanos) {
+        check.recordMismatch();
+        if (check.hasFailed()) {
+            stopSharing(nowNanos + UNSHARED_NANOS);
+        }
     }
 
     void recordMisdirection(long nowNanos) {

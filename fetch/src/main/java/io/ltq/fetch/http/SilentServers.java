@@ -89,11 +89,18 @@ final class SilentServers {
         }
     }
 
+    /** The server's kernel alone completes a plain HTTP/1.1 connection, so only a response counts there. */
+    private static boolean hasReacted(OriginPool pool, long sinceNanos, long nowNanos) {
+        return pool.isMultiplexed()
+                ? pool.evidence.getLastReceiptNanos() > sinceNanos
+                : pool.evidence.hasResponseWithin(Math.min(nowNanos - sinceNanos, SILENCE_NANOS), nowNanos);
+    }
+
     private boolean hasEnded(Endpoint endpoint, Entry entry, long nowNanos) {
         OriginPool pool = client.findPool(endpoint);
         return entry.probe.hasRoundTripSince(entry.silentSinceNanos)
                 || entry.probe.hasConnectError()
-                || (pool != null && pool.evidence.getLastReceiptNanos() > entry.silentSinceNanos)
+                || (pool != null && hasReacted(pool, entry.silentSinceNanos, nowNanos))
                 || client.lastOwnOutageNanos >= entry.silentSinceNanos
                 || client.congestion.isCongested(nowNanos)
                 || nowNanos - entry.lastDemandNanos >= HINT_LIFETIME_NANOS;

@@ -1,5 +1,7 @@
 package io.ltq.fetch.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -29,6 +31,9 @@ final class Transfer extends SentRequest {
     private long receivedBytes;
     private boolean hasSpareWindowByte;
     private boolean openAfterCancellation;
+
+    /** Whether the body is for a {@link BackendCheck}, after which the request is repeated. */
+    private boolean sample;
 
     Transfer(Exchange exchange, Connection connection, int streamId) {
         super(exchange, connection);
@@ -61,7 +66,8 @@ final class Transfer extends SentRequest {
             abortTransfer(RequestSize.createRejection(exchange, status, "The server answered " + status));
             return;
         }
-        boolean needsBody = exchange.onHead(responseHead);
+        sample = ConnectionSharing.isSample(connection.pool, status);
+        boolean needsBody = sample || exchange.onHead(responseHead);
         ClientResources resources = connection.client.resources;
         int declaredLength = responseHead.getNumber(Field.CONTENT_LENGTH);
         if (!needsBody) {
@@ -165,10 +171,10 @@ final class Transfer extends SentRequest {
         }
         ended = true;
         if (buffer == null) {
-            exchange.onComplete(null);
+            completeExchange(null);
         } else if (borrowedBody != null) {
             releaseBuffer();
-            exchange.onComplete(borrowedBody);
+            completeExchange(borrowedBody);
         } else {
             decodeBody(buffer, head.getField(Field.CONTENT_ENCODING));
         }
@@ -260,9 +266,22 @@ final class Transfer extends SentRequest {
                 && length <= Math.min(BodyBuffer.SMALL_BODY_BYTES, connection.client.resources.getMaxDocumentBytes());
     }
 
+    private void completeExchange(@Nullable Body body) {
+        SharedServer server = connection.pool.endpoint.server();
+        if (sample) {
+            connection.client.sharing.recordSample(exchange, requireNonNull(server), requireNonNull(body));
+            exchange.onFailure(new Failure(Failure.Kind.REFUSED, "The server's shared connections were being tested"));
+            return;
+        }
+        if (server == null && connection.pool.rules.provider() != null) {
+            connection.client.sharing.compareSample(exchange, body);
+        }
+        exchange.onComplete(body);
+    }
+
     private void discardBody() {
         cancelExchange();
-        exchange.onComplete(null);
+        completeExchange(null);
     }
 
     private void extendWindowIfNeeded(BodyBuffer current) {
@@ -331,7 +350,7 @@ final class Transfer extends SentRequest {
     private void reportDecoded(BodyBuffer received, ContentDecoder.Result result) {
         received.releaseReservation();
         if (result.failure() == null) {
-            exchange.onComplete(result.body());
+            completeExchange(result.body());
         } else {
             exchange.onFailure(result.failure());
         }
