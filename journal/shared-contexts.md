@@ -21,3 +21,16 @@ The key has the context's URL only if that was used: for a relative reference, o
 on top of an inline one, or uses its document's URL, is not shared. A query also holds equal bodies once, so 5,000 pods' contexts no longer exceed its 32 MiB.
 
 `JsonLdFuzzTest` now uses one cache for all its documents, whose contexts have the same URLs and different bodies.
+
+## Measurements
+
+`benchmarks/formats/run --nodes 2`, with heaps of 3 GiB and JDK 25, at 3 queries a second. Other work loaded the machine twofold. The figures are the nodes' CPU time in µs
+per document in three alternating rounds of 10 s, and include one context request for every seven documents. The earlier release was not run beside it.
+
+| Documents of 1 KB | µs |
+| --- | --- |
+| Turtle | 54, 54, 51 |
+| JSON-LD, an equal context in each pod | 110, 102, 101 |
+| JSON-LD, a different context in each pod, the same in each query | 367, 319, 328, and over half `busy` |
+
+The last row missed the cache. A context counted as 180 KB, of which 127 were its JSON tree, so 1,150 did not fit 96 MiB. Only a scoped context retains that tree, and it now counts only then.

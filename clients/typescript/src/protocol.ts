@@ -150,6 +150,8 @@ export interface EndEvent {
   rowCount: number;
   /** A reused entry counts both in its outcome and in `reused`. */
   counts: OutcomeCounts & { reused?: number };
+  /** The entries in `reasons` that are speculative, and so leave the answer complete. Absent if there is none. */
+  speculativeCount?: number;
   reasons: Partial<Record<Reason, number>>;
   unreadSeeds: string[];
   unmatchedPatterns: string[];

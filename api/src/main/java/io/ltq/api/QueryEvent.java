@@ -70,6 +70,7 @@ public sealed interface QueryEvent {
      *
      * @param hints sentences that say why the answer may lack rows, or have too many, although no document failed
      * @param reusedCount the reused entries, which JSON has as {@code counts.reused}; null without {@code previous}
+     * @param speculativeCount the entries in {@code reasons} that are speculative, and so leave the answer complete
      */
     record End(
             Completeness status,
@@ -80,7 +81,8 @@ public sealed interface QueryEvent {
             List<String> unmatchedPatterns,
             @Nullable List<IncompletePattern> incompletePatterns,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> hints,
-            @JsonIgnore @Nullable Integer reusedCount)
+            @JsonIgnore @Nullable Integer reusedCount,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int speculativeCount)
             implements QueryEvent {
         private static final String REUSED_KEY = "reused";
 
@@ -88,7 +90,7 @@ public sealed interface QueryEvent {
             hints = Objects.requireNonNullElse(hints, List.of());
         }
 
-        /** Creates the event of a request without {@code previous}. */
+        /** Creates the event of a request without {@code previous} and without speculative entries. */
         public End(
                 Completeness status,
                 int rowCount,
@@ -98,7 +100,7 @@ public sealed interface QueryEvent {
                 List<String> unmatchedPatterns,
                 @Nullable List<IncompletePattern> incompletePatterns,
                 List<String> hints) {
-            this(status, rowCount, counts, reasons, unreadSeeds, unmatchedPatterns, incompletePatterns, hints, null);
+            this(status, rowCount, counts, reasons, unreadSeeds, unmatchedPatterns, incompletePatterns, hints, null, 0);
         }
 
         @JsonCreator
@@ -110,7 +112,8 @@ public sealed interface QueryEvent {
                 @JsonProperty("unreadSeeds") List<String> unreadSeeds,
                 @JsonProperty("unmatchedPatterns") List<String> unmatchedPatterns,
                 @JsonProperty("incompletePatterns") @Nullable List<IncompletePattern> incompletePatterns,
-                @JsonProperty("hints") List<String> hints) {
+                @JsonProperty("hints") List<String> hints,
+                @JsonProperty("speculativeCount") @Nullable Integer speculativeCount) {
             Map<String, Integer> countsByName = Objects.requireNonNullElse(encodedCounts, Map.of());
             Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
             for (Outcome outcome : Outcome.values()) {
@@ -125,7 +128,8 @@ public sealed interface QueryEvent {
                     unmatchedPatterns,
                     incompletePatterns,
                     hints,
-                    countsByName.get(REUSED_KEY));
+                    countsByName.get(REUSED_KEY),
+                    Objects.requireNonNullElse(speculativeCount, 0));
         }
 
         @JsonProperty("counts")

@@ -52,12 +52,21 @@ class JsonTest {
     }
 
     @Test
-    void encodesReusedCountAmongCounts() {
+    void encodesReusedCountAmongCountsAndSpeculativeCountBesideThem() {
         QueryEvent end = new QueryEvent.End(
-                Completeness.COMPLETE, 1, Map.of(Outcome.READ, 5), Map.of(), List.of(), List.of(), null, List.of(), 3);
+                Completeness.COMPLETE,
+                1,
+                Map.of(Outcome.READ, 5),
+                Map.of(),
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                3,
+                2);
         byte[] json = Json.encodeValue(end);
         assertThat(new String(json, UTF_8))
-                .contains("\"counts\":{\"read\":5,\"reused\":3}")
+                .contains("\"counts\":{\"read\":5,\"reused\":3}", "\"speculativeCount\":2")
                 .doesNotContain("reusedCount");
         assertThat(Json.decodeValue(json, QueryEvent.class)).isEqualTo(end);
     }

@@ -74,6 +74,9 @@ public final class EventPrinter {
         if (end.reusedCount() != null) {
             status.printf(Locale.ROOT, "Reused from the previous query: %,d.%n", end.reusedCount());
         }
+        if (end.speculativeCount() > 0) {
+            status.printf(Locale.ROOT, "Speculative, and not needed for the answer: %,d.%n", end.speculativeCount());
+        }
         if (end.status() == Completeness.PARTIAL) {
             status.println("Failed or skipped: " + formatCounts(end.reasons()) + ".");
         }

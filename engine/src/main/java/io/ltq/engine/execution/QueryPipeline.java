@@ -320,7 +320,8 @@ final class QueryPipeline {
                 isComplete ? List.of() : listIncompletePatterns(),
                 Stream.concat(traversal.findRequiredPathHint().stream(), hints.stream())
                         .toList(),
-                context.query().getRequest().previous() == null ? null : reusedEntries.size());
+                context.query().getRequest().previous() == null ? null : reusedEntries.size(),
+                documents.countSpeculativeReasons());
         timings.recordMilestone("end");
         String description = "Probe orders:\n" + evaluator.describeExecution().indent(2)
                 + "Traversal: " + documents.getSize() + " URLs, " + traversal.getStepCount()

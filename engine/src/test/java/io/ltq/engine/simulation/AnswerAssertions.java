@@ -38,6 +38,9 @@ final class AnswerAssertions {
         assertThat(end.counts()).containsOnlyKeys(Outcome.values());
         assertThat(entries.size() - end.counts().get(Outcome.SKIPPED))
                 .isLessThanOrEqualTo(query.getRequest().maxDocuments());
+        assertThat(entries)
+                .filteredOn(entry -> entry.speculative() != null && entry.reason() != null)
+                .hasSize(end.speculativeCount());
         assertOnlySeedsLackDiscoveredFrom(manifest);
         assertFinalOrderEqualsRanks(query);
     }

@@ -192,11 +192,15 @@ public final class DocumentTable {
 
     /** Returns whether only speculative documents have failed, were skipped or are anonymous copies. */
     public boolean isComplete() {
-        long speculativeCount = streamSpeculativeDocuments()
+        return Arrays.stream(reasonCounts).sum() == countSpeculativeReasons();
+    }
+
+    /** Returns the number of speculative documents whose outcome has a reason. */
+    public int countSpeculativeReasons() {
+        return (int) streamSpeculativeDocuments()
                 .map(Document::getOutcome)
                 .filter(outcome -> outcome != null && outcome.reason() != null)
                 .count();
-        return Arrays.stream(reasonCounts).sum() == speculativeCount;
     }
 
     /** Sets the outcome of {@code document}. A redirect that closes a loop or makes a chain too long is a failure. */
