@@ -51,11 +51,13 @@ a cross product over ten documents take 2.4 GiB. A query stops fetching, and end
 
 ## Measurements
 
-One run each, on two busy cores that also ran the pod server, with JDK 25.
+These ran on two busy cores that also ran the pod server, with JDK 25.
 
 | Script | Result |
 | --- | --- |
 | `load-million-documents`, one node with an 8 GiB heap | `complete` with 1,010,101 documents in 106 s and 398 MiB. All 84 small queries beside it were complete, 90% within 0.3 s |
+| The same under `demand`, on a more loaded machine | `complete` in 163 s and 424 MiB; 90% of the small queries took 0.9 s |
 | `load-all-memory-consumers`, two nodes with 512 MiB | Working memory peaked at 227 MiB, and the caches' limit fell to 131. Their sum peaked at 360, for a capacity of 358 |
 
-In the second run, admission refused four fifths of the queries, so the consumers did not all reach their maxima together. `MemoryPoolTest` covers that case without a heap.
+Two further runs of the last script, with JDK 17 on a machine that was loaded threefold, had sums of 344 and 366 MiB. No node exited, but 14 streams and 1 were cut, and some calls
+got `unavailable`; the cause was not traced. In every run, admission refused most queries, so the consumers did not all reach their maxima together. `MemoryPoolTest` covers that case without a heap.

@@ -34,3 +34,18 @@ per document in three alternating rounds of 10 s, and include one context reques
 | JSON-LD, a different context in each pod, the same in each query | 367, 319, 328, and over half `busy` |
 
 The last row missed the cache. A context counted as 180 KB, of which 127 were its JSON tree, so 1,150 did not fit 96 MiB. Only a scoped context retains that tree, and it now counts only then.
+
+After that change, at 2 queries a second and on a machine that was loaded two- to threefold:
+
+| Documents of 1 KB | µs |
+| --- | --- |
+| Turtle | 74, 63, 108 |
+| An equal context in each pod | 120, 130, 132 |
+| A different context in each pod | 113, 139, 194 |
+
+In the third round another test shared nginx's cores, and most queries of the first and last row ran into timeouts. The other rounds give 1.5-2.2 times Turtle.
+
+## What remains
+
+A context that the node has not seen costs a compilation, which the first table puts at about 1.6 ms for 250 terms on that machine. With millions of different contexts, most
+would miss. Compiling a term only when a document uses it would help, but the specification fails a document for any invalid term.
