@@ -93,6 +93,8 @@ are less strict than they once were.
 - [Where the time goes with median-driven admission](where-the-time-goes-median-admission.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
+- [A mesh for hundreds of nodes](mesh.md)
+- [What an idle node costs](idle-cost.md)
 - [Origin affinity](origin-affinity.md)
 - [Moving shards away from slow nodes](shard-balancing.md)
 - [Threads of a node](thread-layout.md)

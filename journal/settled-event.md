@@ -37,5 +37,11 @@ thousands of documents. It now leaves out background requests, and takes 0.13 ms
 Against a build without the detector and without the two `int`s per document of the critical path, run side by side, the
 executor's CPU time was 0.97, 1.05 and 1.05 times as high, and its peak memory 110 MB instead of 107 MB.
 
-Speculative requests under `demand` count as pending. The scheduler knows them only at its reviews, and a stale answer would
-send the hint before the leaders' requests.
+## Speculative requests
+
+Under `demand` they first counted as pending. That made a prefetched page settle after 1.5-1.8 s in 7 of 17 examined visits: the user's own listing
+is read first, its eight newest posts are requested at once, and with the profile and the follow lists they exceed that pod's ten permits. So the hint waited for
+requests that were sent after 1.1 s, and that better posts had long displaced.
+
+Asking the last review whether a request is after the threshold did not work. While one listing stalls, the target stays below `LIMIT`, so there is no threshold.
+A request is now ignored once its key lies outside the scheduler's window, which costs one lookup and one comparison. [The visits](visit-load.md#with-cores-to-spare) have the gain.

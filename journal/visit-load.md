@@ -59,3 +59,28 @@ It misses that bound and the prefetched page's median. Beside the batch queries,
 
 On the first version, with the optimizing compiler and a flight recording, those cores were saturated at 1.5 visits a second, and p99 rose to 7-12 s. That recording put 44% of the query threads'
 time in the filter on `dc:modified`, mostly to parse each date again, and 31% in the top-k scheduler. All records verified, one of them against the pods' request log.
+
+## With cores to spare
+
+Later runs spread three nodes, the simulator and the generator over 32 cores, which other work kept about fully used. They had JDK 25, 50,000 pods, and four visits a second
+for 70 s after 50 s, with the same arrivals: 128 first pages of each kind, and about 270 of each later query. Each row is one run.
+
+| Engine | Cold | Prefetched | Next page | Own post | Requests: own post | Next page, beyond its rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bound | 1.8 / 3.2 | 1.0 / 2.0 | 0.7 / 1.5 | 0.7 / 2.0 | 5 | 10 |
+| Floors of the first run | 1.48 / 2.02 | 0.74 / 1.09 | 0.39 / 0.63 | 0.44 / 1.17 | | |
+| Before | 1.54 / 2.44 | 0.99 / 1.99 | 0.48 / 0.81 | 0.50 / 1.34 | 3 | 8 |
+| [Displaced requests](settled-event.md#speculative-requests) do not delay `settled`; changed URLs are resolved first | 1.51 / 2.54 | 0.86 / 1.48 | 0.49 / 0.94 | 0.50 / 1.19 | **8** | 9 |
+| Top-k waits for reused listings; the machine's load was near three times its cores | 1.72 / 2.93 | **1.12 / 2.40** | **0.81 / 2.82** | **0.80 / 2.25** | 3 | 3 |
+
+So the earlier misses were mostly the three shared cores. The own post's p99 follows its floor, which is two requests to one pod, and in the earlier
+run of 50 posts that floor was itself 2.7 s. The cold pages that had 18 of their rows when they settled were 99%, 97% and 98%.
+
+Resolving changed URLs first made the user's own listing arrive before the reused ones, and top-k then requested its eight newest posts. A next page had always done that. With reuse, top-k now waits until the
+links found so far have been offered for reuse, which takes no request.
+
+**Beside a batch job.** One node and its coordinators had two cores, and the instruments ran elsewhere, with the engine of the second row. A job offered 40 homepages a second, of which 9.5 were accepted. At one visit a second for 80 s, no
+interactive query was refused and every bound on time held: 1.54 / 3.05, 0.84 / 1.20, 0.57 / 0.93 and 0.51 / 0.91 s. The run before it, without the job and on a colder node, had 1.61 / 2.02, 0.97 / 2.05, 0.53 / 0.80 and 0.49 / 0.83 s.
+The earlier miss had the simulator and the generator on the cores that the job filled. A cluster of several nodes was not measured beside a job.
+
+A refresh without reuse still takes 1.0 s against a floor of 0.6 s. It has no bound; [the cause](refresh.md#visits) is known.

@@ -49,8 +49,8 @@ that is 359,000 calls and 34 GB, computed. Each node also compared N sets of N i
 - A request now has a fingerprint of the members, and the ids that have left since the last import.
 - Keys are assigned by 4,096 slots. A departure frees about 3 × 4,096 ÷ N of them, and only the nodes that gain one import.
   That bounds a departure at about 12,000 calls in a cluster of any size, or 20 per node at 600.
-- Those nodes still ask every member. Asking only the slot's former registrars would be cheaper, but a binding can lie on
-  a node that a joining one has displaced and not yet imported from.
+- At first those nodes still asked every member, because a binding can lie on a node that a joining one has displaced and
+  not yet imported from.
 - A source that had reported missed imports is asked again regardless. Its stale report would otherwise make it count as absent.
 
 These counts come from `Coverage` on every member of three equal zones, without a network. Before, each survivor asked every other.
@@ -62,10 +62,32 @@ These counts come from `Coverage` on every member of three equal zones, without 
 | 600 | 1 | 358,202 | 6,578 | 0.8 MB |
 | 600 | 200 | 159,600 | 159,600 | 573 MB |
 
-The loss of a third of the nodes gives almost every survivor a slot, so that case still makes N² small calls. No key
-waits for them, because its two other registrars are a majority.
+The loss of a third of the nodes gives almost every survivor a slot, so that case still made N² calls.
+
+**Asking only the remaining registrars.** Departures only promote nodes, so without a join a slot's bindings lie on its current registrars.
+
+| Option; only the last was built | Assessment |
+| --- | --- |
+| Ask the best few nodes of each slot | Wrong once more nodes than that have joined |
+| Ask everyone only within a fixed time of a join | A joining node's import can take longer |
+| **Ask the two remaining registrars, which say whether their own imports are complete** | If one's are not, or the slot has lost two registrars, the importer asks everyone as before |
+
+A zone's loss takes one registrar from each slot, so it costs at most 2 × 4,096 calls in a cluster of any size. `CoverageTest` checks that for 180 members,
+where all pairs are 14,280, and checks on random joins and departures that a voter has every binding that any member has.
+
+The test's first run made 16,260 calls among 160 survivors. Nodes that start together report each other as missed sources, and such a report is asked
+for again during the five minutes for which it counts. So a zone's loss that soon after the cluster's start still costs about half of all pairs. A zone's
+return costs each pair with a joining node one call, since that node's old disk may have any key.
 
 The member lists that a node stores for its restart record how keys were assigned, so a list of 0.3.0 keeps its meaning.
+
+## Scoring a recovery
+
+Counting the queries that end in each second would show a dip four seconds late, and counting the accepted ones would call a growing backlog a recovery.
+`RecoveryReport` counts arrivals that end within twice the earlier median, which is the score's bound on the end and needs no floor for each query.
+
+`benchmarks/faults/run` cut off one of three zones of one node each for 25 s, at 3 reduced homepages a second and with all processes on two cores. All 218
+accepted queries ended and verified. The worst 30 arrivals were 97% served after the cut and 100% after the return. That tests the method, not the capacity.
 
 ## Checked
 
