@@ -8,6 +8,8 @@ Solid storages do not overlap. If a container lies in no storage, every storage 
 
 A storage root in the container already implies that, by the specification. But some servers also declare their root, and a user can mark containers in a pod as storages. So after eight roots
 in one container, the owner requests the container, and infers nothing if that or any earlier response has named a storage around it. Such an origin keeps discovering roots one by one.
+The first version took a 401 without a `Link` field for confirmation, and an independent test, run by a model, got 60 requests in a second to a private root storage. Only a 200, 404 or 410
+confirms now. If an inferred pod's response still names a storage around it, that pod is merged into the storage, and nothing more is inferred there.
 An inferred pod is split from the origin like a discovered one, so it is charged with its recent requests.
 
 ## Options
@@ -21,6 +23,7 @@ An inferred pod is split from the origin like a discovered one, so it is charged
 `benchmarks/providers/run no-pattern`, one run of 20 s on one node, from first contact with 16 origins: the sampled coverage was 89%, against 100% with the pattern. The first queries are among those sampled.
 
 ## What remains
+- A server that overlaps its storages, and answers the outer one's root with 404 or a page that names no storage, can get one burst above that storage's limit.
 - One event loop serves an undeclared origin, so a large provider still needs its pattern. `ltq cluster status` does not name such origins.
 - A member that holds several storages, such as `/teams/`, becomes one pod unless one of them was discovered first. That is slower, and within the limit.
 - A container with capital letters or escapes in its path is not inferred.

@@ -16,10 +16,13 @@ final class PodContainers {
 
     private static final int PROBING = -1;
 
+    /** The state of a member whose response has named a storage around its container. */
+    private static final int WITHDRAWN = -2;
+
     /** A confirmed container is among these with a trailing slash, which no pod key has, so that the next owner knows it. */
     private final SharedStorageRoots sharedRoots;
 
-    /** The number of roots, or {@link #PROBING}; the least recently changed is first. */
+    /** The number of roots, {@link #PROBING} or {@link #WITHDRAWN}; the least recently changed is first. */
     private final Object2IntLinkedOpenHashMap<String> statesByKey = new Object2IntLinkedOpenHashMap<>();
 
     PodContainers(SharedStorageRoots sharedRoots) {
@@ -33,10 +36,7 @@ final class PodContainers {
     /** Counts a root directly below {@code containerKey}, and returns whether that container is to be probed. */
     boolean recordRoot(String containerKey) {
         int state = statesByKey.getInt(containerKey);
-        statesByKey.putAndMoveToLast(containerKey, state < 0 ? state : Math.min(state + 1, MIN_ROOT_COUNT));
-        if (statesByKey.size() > MAX_CONTAINER_COUNT) {
-            statesByKey.removeFirstInt();
-        }
+        setState(containerKey, state < 0 ? state : Math.min(state + 1, MIN_ROOT_COUNT));
         return state + 1 >= MIN_ROOT_COUNT;
     }
 
@@ -55,5 +55,20 @@ final class PodContainers {
     /** Returns whether {@code key} is a member of a confirmed container, and not itself known to hold storages. */
     boolean isInferredRoot(String key) {
         return sharedRoots.containsRoot(getParentKey(key) + "/") && !statesByKey.containsKey(key);
+    }
+
+    void withdrawRoot(String key) {
+        setState(key, WITHDRAWN);
+    }
+
+    boolean isWithdrawn(String key) {
+        return statesByKey.getInt(key) == WITHDRAWN;
+    }
+
+    private void setState(String key, int state) {
+        statesByKey.putAndMoveToLast(key, state);
+        if (statesByKey.size() > MAX_CONTAINER_COUNT) {
+            statesByKey.removeFirstInt();
+        }
     }
 }

@@ -87,6 +87,9 @@ final class StorageDiscovery {
     }
 
     void inspectResponse(PodRequest request, ResponseHead head) {
+        if (!request.location.matchedPattern() && !isUndiscovered(request)) {
+            checkInferredRoot(request, head);
+        }
         if (!isUndiscovered(request) || findRoot(request.url) != null) {
             return;
         }
@@ -110,6 +113,27 @@ final class StorageDiscovery {
                     StorageLinks.listStorages(description, fetched.body()).forEach(root -> addRoot(request, root));
                 }
             });
+        }
+    }
+
+    /** Merges an inferred pod into the storage around its container, if its response names one. That also ends the inference. */
+    private void checkInferredRoot(PodRequest request, ResponseHead head) {
+        String key = request.pod.getKey();
+        String links = head.getField(ResponseHead.Field.LINK);
+        if (links == null || sharedRoots.containsRoot(key) || !containers.isInferredRoot(key)) {
+            return;
+        }
+        DocumentUrl root = StorageLinks.findDescription(links)
+                .map(reference -> ResponseInterpreter.resolveReference(request.url, reference))
+                .filter(description -> description.endsWith(WELL_KNOWN_DESCRIPTION))
+                .map(description -> DocumentUrl.parse(
+                        description.substring(0, description.length() - WELL_KNOWN_DESCRIPTION.length()) + "/"))
+                .orElse(null);
+        if (root != null && key.startsWith(PodLocator.toIdentityForm(root).toLowerCase(Locale.ROOT))) {
+            containers.withdrawRoot(key);
+            roots.remove(key);
+            addRoot(request, root.text());
+            request.pod.listQueuedRequests().forEach(queued -> queued.endRequest(outcomes::resubmitWaiter));
         }
     }
 
@@ -141,7 +165,7 @@ final class StorageDiscovery {
 
     private boolean isDiscoveredPodInUse(String key) {
         Pod pod = pods.findPod(key);
-        return pod != null && !pod.location.matchedPattern();
+        return pod != null && !pod.location.matchedPattern() && !containers.isWithdrawn(key);
     }
 
     /**
@@ -163,7 +187,7 @@ final class StorageDiscovery {
         String key = rootKeys.get(0);
         sharedRoots.addOwnRoot(key);
         splitPod(key, request.location);
-        if (containers.recordRoot(PodContainers.getParentKey(key))) {
+        if (isUndiscovered(request) && containers.recordRoot(PodContainers.getParentKey(key))) {
             probeContainer(request, PodContainers.getParentKey(key));
         }
     }
@@ -176,7 +200,10 @@ final class StorageDiscovery {
             return;
         }
         FetchListener listener = (requestId, result) -> {
-            boolean confirmed = !(result instanceof FetchResult.Missed)
+            // A private container's 401 or 403 may name no storage although it lies in one.
+            boolean confirmed = (result instanceof FetchResult.Fetched
+                            || result instanceof FetchResult.NotRdf
+                            || result instanceof FetchResult.Absent)
                     && findRoot(url) == null
                     && !sharedRoots.containsRoot(cause.location.podKey());
             containers.endProbe(containerKey, confirmed);

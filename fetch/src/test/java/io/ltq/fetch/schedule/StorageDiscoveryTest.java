@@ -226,6 +226,48 @@ class StorageDiscoveryTest {
         assertThat(pods.getPeakArrivalCount(container + "own")).isEqualTo(10);
     }
 
+    /** After a 404 the first requests to the directories of the enclosing storage exceed its limit, so they are not counted. */
+    @ParameterizedTest
+    @CsvSource({"/,401", "/pods/,403", "/,404", "/pods/,404"})
+    void keepsLimitOfEnclosingStorageWhoseRootIsPrivate(String container, int status) {
+        pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
+        pods.responder = arrival -> arrival.path().equals(container)
+                ? Reply.of(status, 50)
+                : Reply.of(
+                        200,
+                        50,
+                        "link",
+                        createDescriptionLink(
+                                (arrival.path().contains("user")
+                                                ? arrival.path().replace("doc", "")
+                                                : container) + ".well-known/solid"));
+        pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 40)
+                        .mapToObj((container + "user%d/doc")::formatted)
+                        .toList());
+        pods.runFor(8000);
+        if (status == 404) {
+            pods.requestDocuments(
+                    "alice",
+                    IntStream.range(0, 20)
+                            .mapToObj((container + "own%d/first")::formatted)
+                            .toList());
+            pods.runFor(1200);
+            pods.arrivals.clear();
+        }
+
+        List<Demand> demands = pods.requestDocuments(
+                "alice",
+                IntStream.range(0, 40)
+                        .mapToObj((container + "own%d/doc")::formatted)
+                        .toList());
+        pods.runFor(8000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(pods.getPeakArrivalCount(container + "own")).isEqualTo(10);
+    }
+
     private void assertPodsHaveSeparateLimits() {
         readThreePods();
         assertThat(pods.getPeakArrivalCount("/")).isGreaterThan(20);
