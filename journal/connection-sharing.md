@@ -34,13 +34,14 @@ alternating on one warm node. At this rate wake-ups make plain HTTP/2 about twic
 | --- | --- | --- | --- |
 | Only the locator (1 homepage a second, two cores, a saturated simulator) | 118, 90 | 885, 551 | 253, 256 |
 | Sharing, sampled verification, 100,000 pods | 64, 76, 76 | 74, 106, 92 | 2.5, 1.8, 1.6 |
-| Sharing, as built, 10,000 pods | 58, 61, 58 | 74, 89, 63 | 2.7, 2.5, 2.1 |
+| Sharing, trust per host, 10,000 pods | 58, 61, 58 | 74, 89, 63 | 2.7, 2.5, 2.1 |
+| As built, `--direct`, 1.5 homepages a second; the first pair cold, at a load average of 80 | 137, 64 | 165, 85 | 10.0, 3.0 |
 
 The locator's gain was not measured by itself.
 
 ## What remains
-- **Coverage was 97.6-99.6%** in the last row, against 99.99% for plain. A simulated pod never answers the requests from its stall, so after its recovery it is skipped until its next
-  probe. At a path-based provider any other pod's response ends that. A `direct-origin` holds no permits.
+- **Coverage was 97.6-99.6%** in the third row, against 99.99% for plain. A simulated pod never answers the requests from its stall, so after its recovery it is skipped until its next
+  probe. At a path-based provider any other pod's response ends that. A `direct-origin` holds no permits, and had 100%.
 - Names under `.localhost` need no DNS. A real provider costs one lookup per host and 30 s, which was not measured.
 - A default backend that serves most hosts rightly, and answers the others' URLs with wrong RDF, is not detected. It has that host's address and certificate, so it would mislead a browser too.
 - A default backend receives credentials, which is why a bearer token must be allowed for the whole wildcard.

@@ -24,3 +24,14 @@ with a subdomain per pod needs a probe only for its newest connection.
 | --- | --- | --- |
 | `fixes-http1-bursts-reconnect`: 600 pods, 3 s after the previous query | 420-590 new connections, 1.0-1.5 s | 0-2, 0.53-0.63 s |
 | `load-last-idle-connections-fill-server`: three nodes, two workers | `timeout` | Read in 1.5 s |
+
+`benchmarks/providers/run http1`, one node on three cores of a busy machine, 1.5-2 homepages a second, of which it refused a third or more. Plain HTTP/2 cost 58-76 µs in the quieter runs beside these.
+
+| Successive runs of 20-25 s | µs per document | New connections per 1,000 documents |
+| --- | --- | --- |
+| Before | 424, 296 | 219, 181 |
+| After | 262, 194 | 112, 58 |
+| After, `--direct` | 230, 210, 191 | 74, 59, 56 |
+| After, each run following a minute without traffic | 378, 248, 450 | 137, 88, 194 |
+
+A warm pool costs 3.0-3.2 times plain HTTP/2, against a target of 3. Its remaining connections are mostly those of the 35-50 timeouts per 1,000 documents, since HTTP/1.1 can cancel a request only by closing.

@@ -48,3 +48,8 @@ either: its RSA homepage ended after six documents, because the simulator accept
 Community Solid Server compares `htu` with the path after `encodeURIComponent`; RFC 9449 means the URL as requested. Requesting the
 encoded URL would name another resource on other servers. So a 401 for a URL with two spellings makes the next proof use the other, and
 the choice is kept per key and origin, where one user's bad token cannot change it for others.
+
+## Against the whole cost of a document
+
+`benchmarks/providers/run tls dpop`, one node on three cores of a busy machine: 75 and 77 µs per document with a bearer token, and 195 (cold) and 105 with DPoP. The warm difference of 28 µs
+is within 7 µs of a proof's cost above, so nothing was changed.
