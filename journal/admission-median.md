@@ -18,7 +18,7 @@ On 20, at 133 a second, it refused 6.2% with 1.39 cores idle. Those refusals cam
 [Which node runs a query](query-routing.md#slow-and-new-nodes) changed too.
 
 ## The comparison
-`SimulatedCluster` ran 60 nodes with one seed, and the shard weights of 309add1e. In the last three rows, every node has 5 ms of jitter and is half as fast again. On average 12% of them lose 1-2.2 cores for 5-55 s,
+`SimulatedCluster` ran 60 nodes with one seed, and the shard weights of 309add1e. In the last three rows, every node has 5 ms of jitter and 1.5 times the speed. On average 12% of them lose 1-2.2 cores for 5-55 s,
 and one stalls by 0.2-0.6 s every 11 s. Cells are accepted queries a second, and the p99 ratio of the last response. The model has no priorities and averages the owners' delays, so it overstates a slow owner's delay
 as a signal, and understates its effect on a query.
 
@@ -30,7 +30,7 @@ as a signal, and understates its effect on a query.
 | The same, a quarter of the nodes at half speed: first 30 s | 225, 1.36 | 172, 1.52 | 238, 1.56 | 270, 1.53 |
 | The next 60 s | 264, 1.36 | 219, 1.21 | 279, 1.50 | 277, 1.56 |
 | Twice the capacity, one node delayed by 200 ms | 250, 1.19 | 78, 1.20 | 314, 1.30 | 314, 1.30 |
-| A step from 10% to 85% of the capacity: `busy` in 20 s | 26% | 16% | 13% | 13% |
+| A ninefold step of the load, to below the capacity: `busy` in 20 s | 26% | 16% | 13% | 13% |
 | Nodes restart cold every 30 s, at 55%: `busy` with 3 and 60 nodes | 0.39%, 0 | 0.64%, 0.02% | 0.32%, 0.01% | 0.32%, 0.01% |
 | Noisy hosts, 330 offered | 284, 1.44 | 145, 1.30 | 327, 1.45 | 329, 1.47 |
 | 400 offered | 292, 1.45 | 135, 1.31 | 340, 1.49 | 386, 1.52 |
@@ -45,7 +45,21 @@ require it: an owner that cannot give up pods keeps its queue below 0.75 s, and 
 - **The median alone.** A slow quarter saturated unnoticed, at a p99 ratio of 2.1. Hence the 80th percentile.
 - **A steep limit for a single node,** from 0.25 s to nothing at 0.5 s, cycled between 30 and 270 queries a second beside an owner that could carry about 210.
 - **Counting compilers as load.** Three cold real nodes of one core then had a utilization of 1 and no queue, and their window never grew: 46% `busy` at 3 a second, against 18% before.
-  A saturated CPU without a queue no longer stops growth.
+  A saturated CPU without a queue no longer stops growth; no undisturbed run has confirmed that.
+
+## Real processes
+**The model's result is not confirmed.** Three real nodes ran on a machine that other work oversubscribed about twofold. The last three rows ran side by side, with the admission classes as the only difference, but on cores with different foreign load.
+
+| Cores per node, offered per second | Served, 309add1e | Served, this design | 90% of rows, p99 ratio | Remark |
+| --- | --- | --- | --- | --- |
+| 1, cold, 3 | 2.4 | 1.5 and 1.0 | 1.66 against 1.66 in the second | Two earlier variants, under more foreign load |
+| 1, 12 | 3.4 | 4.1 and 4.3 | 1.83 against 1.75 and 1.90 | The same |
+| 2, cold, 5 | 1.3 | 2.2 | 1.91 against 10.0 | Void: the new cluster's simulator paused for up to 1 s |
+| 2, 24 | 2.5 | 6.1 | 2.22 against 8.97 | Void: it paused for up to 2 s |
+| 2, 5, one node stopped for half of the time | 2.6 | 3.5 | 2.56 against 5.68 | Both void: the generators paused |
+
+The fourth row shows a weakness. Work that waits for a starved pod server fills the window while the nodes have idle CPU time and no queue, so the window grew from 23,000 to 165,000 in 45 s,
+and the accepted queries took seven times their floor. The earlier design had no signal for that either, but grew more slowly. Growth should stop when it no longer raises the rate of finished documents.
 
 ## Limits
 - The constants were searched until the existing cases of `ClusterAdmissionTest` passed unchanged. Most neighboring values fail one or two, usually by under 10% of a limit, so those tests have little margin on their one seed.
