@@ -8,7 +8,7 @@ engine goes unnoticed.
 ## Method
 
 A black-box check was written from the public contract and the manual, without reading the source. It is not part of
-this repository.
+this repository; [a later one](#before-040) is.
 
 - **Pods** speak HTTP/1.1 and record every arrival. Documents change every second, depend on the viewer, carry
   misleading cache headers, redirect, stall or fail. One pod is hot and one links to 60,000 others. Changing bodies
@@ -243,3 +243,57 @@ The warm-up sent the pods no request and left no listener, file or counted query
 No fault test's limit, workload or seed changed.
 
 Not covered: separate machines, partitions, power loss, retention, revalidation, client credentials and TLS toward pods.
+
+## Before 0.4.0
+
+[The history check](../system-tests/reproductions/history-check/README.md) is now in the repository, and its README lists the promises that it checks. A model that wrote none of the product added
+zones, the supervisor, chains of queries with `previous`, paged documents, subdomains over HTTP/2 and twelve saturated pods. It had not expected `required` to fail on a denied extended profile. It now requires that error
+if the pods' record shows the link and the denial, and reports it otherwise. The checker reported all 27 injected violations; none of them tests the check of a zone's recovery.
+
+| Commit | Nodes, zones, pods | Faults | Accepted | Reused entries | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 309add1e | 3, 3, HTTP/1.1 | 7 of a zone (killed, paused, cut off, emptied, one link), 3 of a node | 1,157 | 2,447 | 0 |
+| 309add1e | 6, 3, HTTP/1.1 | 4 of a zone, 3 of the supervisor, one of them with its successor and one during a join | 1,194 | 2,214 | 0 |
+| 3d18d3ac | 3, none, HTTP/1.1 | 6 kills, pauses and drains | 613 | 916 | 0 |
+| 5bef5138 | 6, 3, direct subdomains | 3 of a zone, 4 of nodes | 1,123 | 1,948 | 0 |
+| 2539c6b7 | 4, none, subdomains | 4, with emptied disks | 645 | 826 | **24** |
+| f7f2b819 | 3, 3, subdomains | 7 partitions, pauses and kills | 511 | 580 | 0 |
+| 0bfd160c | 3, none, HTTP/1.1; mostly top-k under `demand` | 9 short pauses | 171 | 266 | 0 |
+
+The 24 are clients that could not submit within 150 s. That cluster had a lower priority than two others on the same three cores, and recovered about two minutes after they had ended. Its answers were right. The run was not repeated.
+
+**Comparisons with 309add1e** found no difference: 3,019 queries of random shapes and odd IRIs for the cache of shapes, 237 with odd URLs and literals for URLs in bytes and the row encoder, and 1,293 JSON-LD documents
+with relative, nested and per-user contexts for the shared contexts.
+
+| Finding | State |
+| --- | --- |
+| Shared connections took a default backend's page, redirect, 404 or document for another host's, and gave `complete` with no or wrong rows | Fixed, except for `providers-default-backend-fallback-pod` |
+| An inferred pod pattern sent 60 requests in a second to a storage around other storages; 0.3.0 sent 10 | Fixed for a private root, and otherwise limited to one burst: `providers-hidden-root-storage` |
+| The cache of shapes no longer shared plans between queries that differ in a string | Fixed |
+| A backend that stalls behind a proxy gets 44, 45 and 11 requests at once, with an unknown root, among several backends, and after an owner's crash; 0.3.0 sent 44-45 | Open: `guards-stalled-backend-*` |
+| A `changed` URL outside `within` is requested, with its later pages | Reported; it adds no entry or row |
+
+### Exceptions that the guarantees gained since 0.3.0
+
+| Exception | In 0.3.0 |
+| --- | --- |
+| Nodes that never hand their pods over; restarted majorities; an issuer's keys; queries that span an upgrade | The same, and documented elsewhere |
+| Stalled backends | Any proxy was excepted, so the promise is stronger now |
+| A node that is declared dead has ended | The command is new, and refuses a member |
+| A pod accepts a token until its stated expiry | **Weaker for a token that is no JWT.** If it is revoked after a private document was read, 0.3.0 answered `partial`, and 0.4.0 answers `complete`: `guards-opaque-token-revoked-in-query` |
+
+The two open findings on providers also weaken promises of 0.3.0. They are known issues, not assumptions.
+
+### Reviews
+
+In efc931fc, reading found no way to exceed the limit under the stated assumptions. `onUnansweredRead` also fires when a bound lies in the future, as for an unconfirmed request that was reset, so such a request counts as read up to 3 s early.
+`PermitLimiterTest` does not cover the release of a read request.
+
+| Test | Strictness |
+| --- | --- |
+| `PermitLimiterTest` | Accepts a negative count for zero, which all callers treat alike |
+| `ShardBalancingTest` | Follows the new policy: a slow member keeps 11-14% instead of 5-11%, and unequal members that keep up are no longer equalized |
+| `FailingProviderTest` | Covers both protocols, but the silent server may take several queries to be skipped, and the queue now answers only in order |
+| `RefreshTest` | An unreached `changed` URL is now requested, and one list of requests is checked only at its end |
+
+Not covered: overload and the new admission, pod moves by load, a full memory pool, second senders (which are off), traces, retention, power loss and separate machines.

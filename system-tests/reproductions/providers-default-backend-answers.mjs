@@ -12,7 +12,9 @@ import { enterNamespaces } from './operator-support.mjs';
 const HOST_COUNT = 60;
 const PORT = h.BASE_PORT + 1;
 /** The default backend of each provider, by its domain. That of `mixed` hosts the pods whose names start with "common". */
-const DEFAULT_BACKENDS = {
+const DEFAULT_BACKENDS = process.env.TRIGGER === 'fallback-pod' ? {
+  mixed: (host, request, response) => servePod(host.startsWith('common') ? host : 'first-pod', request, response),
+} : {
   page: (host, request, response) => response.writeHead(200, { 'content-type': 'text/html' }).end('<h1>Sign up</h1>'),
   pod: (host, request, response) => servePod('first-pod', request, response),
   redirect: (host, request, response) => response.writeHead(302, { location: `https://www.redirect.localhost:${PORT}/sign-up` }).end(),
