@@ -79,6 +79,15 @@ run of 50 posts that floor was itself 2.7 s. The cold pages that had 18 of their
 Resolving changed URLs first made the user's own listing arrive before the reused ones, and top-k then requested its eight newest posts. A next page had always done that. With reuse, top-k now waits until the
 links found so far have been offered for reuse, which takes no request.
 
+The last row does not show what that costs, so two clusters then ran at the same time, with and without it, at two visits a second for 80 s. The machine's load was about twice its cores.
+
+| Top-k waits | Cold | Prefetched | Next page | Own post | Requests: own post | Next page, beyond its rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| No | 1.66 / 2.39 | 0.99 / 1.69 | 0.61 / 1.09 | 0.55 / 1.85 | **8** | 8 |
+| Yes | 1.71 / 2.51 | 0.99 / 1.85 | 0.59 / 1.30 | 0.60 / 1.84 | 2 | 1 |
+
+The second is within all bounds of the visits. Its own post is 0.05 s later at the median, as is the cold page, which the change does not affect.
+
 **Beside a batch job.** One node and its coordinators had two cores, and the instruments ran elsewhere, with the engine of the second row. A job offered 40 homepages a second, of which 9.5 were accepted. At one visit a second for 80 s, no
 interactive query was refused and every bound on time held: 1.54 / 3.05, 0.84 / 1.20, 0.57 / 0.93 and 0.51 / 0.91 s. The run before it, without the job and on a colder node, had 1.61 / 2.02, 0.97 / 2.05, 0.53 / 0.80 and 0.49 / 0.83 s.
 The earlier miss had the simulator and the generator on the cores that the job filled. A cluster of several nodes was not measured beside a job.
