@@ -16,7 +16,8 @@ export function showCriticalPath(path: CriticalPath | undefined): void {
       ? { "the last row and the end": end }
       : { "the last row": lastRow, "the end": end };
   const totalMs = Math.max(1, sumDurations(lastRow), sumDurations(end));
-  const headings = [
+  // An element can be in only one table.
+  const createHeadings = () => [
     "Document",
     ...PHASES.map(({ className, label }) => createElement("span", `swatch ${className}`, label)),
     "Timeline",
@@ -25,7 +26,7 @@ export function showCriticalPath(path: CriticalPath | undefined): void {
     .filter(([, steps]) => steps.length > 0)
     .flatMap(([name, steps]) => [
       createElement("h3", "", `Critical path of ${name}`),
-      createTable(headings, createRows(steps, totalMs)),
+      createTable(createHeadings(), createRows(steps, totalMs)),
     ]);
   patchChildren(getElement("critical-path", HTMLElement), sections);
 }

@@ -1748,14 +1748,14 @@ function showCriticalPath(path) {
   const { lastRow = [], end = [] } = path ?? {};
   const chains = JSON.stringify(lastRow) === JSON.stringify(end) ? { "the last row and the end": end } : { "the last row": lastRow, "the end": end };
   const totalMs = Math.max(1, sumDurations(lastRow), sumDurations(end));
-  const headings = [
+  const createHeadings = () => [
     "Document",
     ...PHASES.map(({ className, label }) => createElement("span", `swatch ${className}`, label)),
     "Timeline"
   ];
   const sections = Object.entries(chains).filter(([, steps]) => steps.length > 0).flatMap(([name, steps]) => [
     createElement("h3", "", `Critical path of ${name}`),
-    createTable(headings, createRows(steps, totalMs))
+    createTable(createHeadings(), createRows(steps, totalMs))
   ]);
   patchChildren(getElement("critical-path", HTMLElement), sections);
 }
