@@ -4,8 +4,8 @@
 A killed or paused node may add 1.5 s to 90% of the rows and 3 s to the end, at p99. With [standby permits](failover.md) its pods get no request for 1.5 s,
 because the owner may have used all ten permits in its last second. A request to a stalled pod then starts its timeout again.
 
-**Second senders are built but off** (`MembershipConfig.HAS_SECOND_SENDERS`). In the simulation they meet the target after a kill, miss it after a pause, and
-lengthen the tails without a fault. Standby permits stay the default, and miss the target in both cases.
+**Second senders are built but off** (`MembershipConfig.HAS_SECOND_SENDERS`). In a simulation with direct origins they meet the target for the rows, and not reliably that for the
+end. Four real nodes without direct origins missed both. They also lengthen the tails without a fault. Standby permits stay the default, and miss both targets.
 
 ## Design
 | Question | Answer | Rejected on paper |
@@ -28,11 +28,14 @@ senders `--second-senders`. Ratios to the floor:
 | --- | --- | --- | --- | --- | --- |
 | Direct | Standby | 1.41 | 1.41 | 1.03 / 1.51 | |
 | | Second senders, first version | 1.42 | 1.45 | 1.04 / 1.61 | 1.5% |
+| | Second senders | 1.45 | 1.42 | 1.04 / 1.80 | 1.5% |
 | Others | Standby | 1.42 | 1.54 | 1.03 / 1.63 | |
 | | Second senders, first version | 1.52 | 1.55 | **1.52** / 2.10 | 3.2% |
+| | Second senders | **1.52** | 1.57 | 1.14 / **2.01** | 2.1% |
 
 The first version returned every request that could not be sent. At a stalled pod those filled the second sender's queue, which has two in transit, and waited there
-for one timeout after another. A pod that has not responded now overflows only once all seven permits are used, and none after a timeout.
+for one timeout after another. A pod that has not responded now overflows only once all seven permits are used, and none after a timeout. That restored most of the median, but
+lengthened the end's tail at direct origins, for a reason not established.
 
 The model has no CPU time or packets. Overflow makes each node connect to a few more origins, and that cost was not measured.
 
@@ -44,22 +47,38 @@ the paired run, as median / p90 / p99:
 | Fault | Permits | End, about 66 running on other nodes | End, about 305 running or arriving within 20 s | 90% of rows, the quarter of those that stream |
 | --- | --- | --- | --- | --- |
 | Kill | Standby | 1.3 / 3.0 / 4.0 | 0 / 1.7 / 3.6 | 0 / 0.1 / 2.2 |
-| | Second senders | 0.1 / 2.0 / 3.3 | 0 / 0.7 / **2.8** | 0 / 0.2 / **1.2** |
+| | Second senders | 0.1 / 2.0 / 3.3 | 0 / 0.7 / 2.8 | 0 / 0.2 / 1.2 |
+| | The same, at a later commit | 0.1 / 1.9 / 4.0 | 0 / 1.2 / 3.9 | 0 / 0.1 / 0.6 |
 | Pause of 10 s | Standby | 1.3 / 3.3 / 4.1 | 0 / 1.6 / 4.1 | 0 / 0.1 / 2.2 |
-| | Second senders | 0.8 / 2.3 / 4.0 | 0 / 1.7 / 4.3 | 0 / 0.4 / **1.4** |
+| | Second senders | 0.8 / 2.3 / 4.0 | 0 / 1.7 / 4.3 | 0 / 0.4 / 1.4 |
 
 Each p99 rests on one to three queries. Without a fault, 90% of the rows took 2.2 s at p90 with standby permits and 2.5 s with second senders.
 
+`benchmarks/faults/run`, with the switch on: four real nodes on four shared cores of an overloaded machine, 2 homepages a second of five follows, no direct origins, one run each. **Both
+records verified**, with at most 10 requests to a pod in a second and a coverage of 100%. A quarter of the pods lost their owner, so the times do not transfer to 60 nodes. No run with standby permits was paired with these;
+[an earlier one](paired-faults.md) with five nodes added at most 3.1 s to the end after a kill and 6.4 s after a pause.
+
+| Added seconds: median / maximum | End, 9 running | End, all 65 | 90% of rows |
+| --- | --- | --- | --- |
+| Kill | 5.1 / 7.0 | 0.1 / 7.0 | 0 / 2.5 |
+| Pause | 5.2 / 7.4 | 0.3 / 7.4 | -0.1 / 5.0 |
+
+The likely cause is the limit of two in transit. Without confirmations, a stalled pod needs a second timeout to reach the three that mark it unavailable.
+
+On the simulated clock the limit held in 300 seeds of `RandomFaultTest` with second senders, and in 130 of `ClusterSimulationTest`, 30 of them with paused servers.
+
 ## What remains
-1. **A pause.** Three resumed queries lost 6.2-6.4 s, and later ones up to 4.3 s. The causes were not traced. The guess for the later ones is the paused node's return: a handover leaves an owner three
+1. **The end.** Resumed queries lost up to 6.4 s after either fault, and queries that arrived after a pause up to 4.3 s. The causes were not traced. The guess for the later ones is the paused node's return: a handover leaves an owner three
    permits, and a new second sender has one for 3 s.
-2. **Documents.** Queries that arrived after the kill read 99.93% of their control's documents, against 99.99%. Which ones they missed was not examined, and no working document may be lost.
+2. **Documents.** Queries that arrived after the kill read 99.93% and 99.95% of their control's documents, against 99.99%. In the second run, the listed misses were `timeout`, `unreachable` or
+   `pod_unavailable`, and queries that missed one pod had over 80% of the deficit. The guess is a pod that began to fail while the control still had its documents cached. It was not checked against the world.
 3. **The second sender changes with the owner** if the successor is in its zone, which with three zones is about half of the time. The successor should come from the lost owner's zone or the third.
 4. **The setting is not in the view.** Nodes that disagree on it would break the pod limit. It must become part of the layout, and of the peer protocol's version, before a release turns it on.
 5. **Two seeds fail**, neither by the pod limit: number 19 of 100 in `keepsPromisesWithSecondSenders`, and number 13 of 30 in `keepsPromisesWithSecondSendersAtPausedServer`. In both, a node is slowed over 300 times
    and a working document gets `timeout` for lack of a connection.
 6. A pause that one sender learns stops only the other's new requests, not those in its queue. `ltq_owned_shards` and the balancing ignore the second pool.
-7. The fault tests with real processes assume one sender, and none ran on separate machines.
+7. **Origins that are not direct.** The second sender needs three in transit, and then another way to learn that a server reads.
+8. The fault tests did not run with the switch on, and nothing ran on separate machines.
 
 The better design may be to lend permits instead of moving requests. The owner would ask the second sender for its three only for a pod with a burst, and keep the cache, the fair queue and the
 evidence of a stall in one place. It would cost the eighth request one round trip, and nothing else would change without a fault.

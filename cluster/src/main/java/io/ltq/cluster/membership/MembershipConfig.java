@@ -17,8 +17,8 @@ import java.time.Duration;
 public record MembershipConfig(
         Duration lease, Duration removalTimeout, int standbyPermitCount, boolean hasSecondSenders) {
     /**
-     * Second senders about halve what a killed node adds to the running queries. They are off because they lengthen the tails
-     * without a fault, and miss the target after a pause. Turn them on once the gaps in journal/second-sender.md are closed.
+     * At direct origins, second senders bring what a lost node adds to the rows' p99 under 1.5 s. They are off because they lengthen the
+     * tails without a fault, and miss the target for the end. Turn them on once the gaps in journal/second-sender.md are closed.
      */
     private static final boolean HAS_SECOND_SENDERS = false;
 
