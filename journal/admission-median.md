@@ -48,7 +48,7 @@ require it: an owner that cannot give up pods keeps its queue below 0.75 s, and 
   A saturated CPU without a queue no longer stops growth; no undisturbed run has confirmed that.
 
 ## Real processes
-**The model's result is not confirmed.** Three real nodes ran on a machine that other work oversubscribed about twofold. The last three rows ran side by side, with the admission classes as the only difference, but on cores with different foreign load.
+**The model's result is not confirmed.** Three real nodes ran on a machine that other work oversubscribed about twofold. The rows with two cores ran side by side, with the admission classes as the only difference, but on cores with different foreign load.
 
 | Cores per node, offered per second | Served, 309add1e | Served, this design | 90% of rows, p99 ratio | Remark |
 | --- | --- | --- | --- | --- |
@@ -57,6 +57,11 @@ require it: an owner that cannot give up pods keeps its queue below 0.75 s, and 
 | 2, cold, 5 | 1.3 | 2.2 | 1.91 against 10.0 | Void: the new cluster's simulator paused for up to 1 s |
 | 2, 24 | 2.5 | 6.1 | 2.22 against 8.97 | Void: it paused for up to 2 s |
 | 2, 5, one node stopped for half of the time | 2.6 | 3.5 | 2.56 against 5.68 | Both void: the generators paused |
+| Again: 2, cold, 5 | 1.8 | 3.3 | 2.45 against 1.85 | Other processes took 0.87 and 0.63 cores of each node |
+| 2, 24 | 5.1 | 3.5 | 3.65 against 2.47 | 0.46 and 1.13 cores; the first is void |
+| 2, 5, one node stopped for half of the time | 3.7 | 3.0 | 2.09 against 2.94 | 0.68 and 1.30 cores; the second is void |
+
+Beside the stopped node, the end's p99 ratio was worse in both pairs: 3.2 and 3.7 against 2.4 and 1.9. That may be the price of tolerating one owner's background backlog, which among three nodes holds a third of all requests.
 
 The fourth row shows a weakness. Work that waits for a starved pod server fills the window while the nodes have idle CPU time and no queue, so the window grew from 23,000 to 165,000 in 45 s,
 and the accepted queries took seven times their floor. The earlier design had no signal for that either, but grew more slowly. Growth should stop when it no longer raises the rate of finished documents.
