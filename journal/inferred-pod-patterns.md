@@ -1,9 +1,11 @@
 # Inferring pod patterns
 
+**The inference is off,** behind the system property `ltq.inferPodPatterns`, because it can break the pod limit.
+
 ## Problem
 Without a pattern, discovery finds 10 storage roots a second per origin. A homepage then read 6% of its documents.
 
-## Why the limit holds
+## Why the limit holds for storages that do not overlap
 Solid storages do not overlap. If a container lies in no storage, every storage below it lies within one of its members. A limit per member is then at least as strict as one per storage.
 
 A storage root in the container already implies that, by the specification. But some servers also declare their root, and a user can mark containers in a pod as storages. So after eight roots
@@ -23,7 +25,8 @@ An inferred pod is split from the origin like a discovered one, so it is charged
 `benchmarks/providers/run no-pattern`, one run of 20 s on one node, from first contact with 16 origins: the sampled coverage was 89%, against 100% with the pattern. The first queries are among those sampled.
 
 ## What remains
-- A server that overlaps its storages, and answers the outer one's root with 404 or a page that names no storage, can get one burst above that storage's limit.
+- A server that overlaps its storages, and answers the outer one's root with 404 or a page that names no storage, got 60 requests in a second to that storage (`providers-hidden-root-storage`).
+  Before its first response, such a directory looks like any user's, so no inference can exclude that burst. This is why it is off. Logging the pattern as advice, without applying it, would be safe.
 - One event loop serves an undeclared origin, so a large provider still needs its pattern. `ltq cluster status` does not name such origins.
 - A member that holds several storages, such as `/teams/`, becomes one pod unless one of them was discovered first. That is slower, and within the limit.
 - A container with capital letters or escapes in its path is not inferred.

@@ -9,6 +9,13 @@ import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
  * journal/inferred-pod-patterns.md. Confined to the scheduler's event loop.
  */
 final class PodContainers {
+    /**
+     * The system property that turns the inference on. It raises a homepage's coverage at an origin without a pod pattern from 6% to
+     * 89% or more. It is off because a storage around the others, whose root does not say so, gets one burst above the pod limit. Turn
+     * it on only if no server has overlapping storages. See journal/inferred-pod-patterns.md.
+     */
+    static final String INFERENCE_PROPERTY = "ltq.inferPodPatterns";
+
     /** Fewer roots may be one user's own, and their discovery delays little. */
     private static final int MIN_ROOT_COUNT = 8;
 
@@ -35,6 +42,9 @@ final class PodContainers {
 
     /** Counts a root directly below {@code containerKey}, and returns whether that container is to be probed. */
     boolean recordRoot(String containerKey) {
+        if (!Boolean.getBoolean(INFERENCE_PROPERTY)) {
+            return false;
+        }
         int state = statesByKey.getInt(containerKey);
         setState(containerKey, state < 0 ? state : Math.min(state + 1, MIN_ROOT_COUNT));
         return state + 1 >= MIN_ROOT_COUNT;

@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells the pods of an origin without a pod pattern apart. URLs under no known root share the origin's one limit, which
  * is safe however they divide into pods. Roots are learned from the responses that queries cause anyway; requests of
- * its own, which take permits like any other, are made only while that shared limit delays something. Several roots in one
- * container make all its members pods; see {@link PodContainers}.
+ * its own, which take permits like any other, are made only while that shared limit delays something. {@link PodContainers}, which is off, would infer further roots.
  */
 final class StorageDiscovery {
     private static final Logger LOG = LoggerFactory.getLogger(StorageDiscovery.class);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,11 @@ class StorageDiscoveryTest {
     private static final String STORAGE_TYPE = "<http://www.w3.org/ns/pim/space#Storage>";
 
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
+
+    @AfterEach
+    void disableInference() {
+        System.clearProperty(PodContainers.INFERENCE_PROPERTY);
+    }
 
     static String createDescriptionLink(String target) {
         return "<x.acl>; rel=\"acl\", <" + target + ">; rel=\"http://www.w3.org/ns/solid/terms#storageDescription\"";
@@ -173,6 +179,7 @@ class StorageDiscoveryTest {
     @ParameterizedTest
     @ValueSource(strings = {"/", "/pods/"})
     void infersPatternFromRootsInOneContainer(String container) {
+        System.setProperty(PodContainers.INFERENCE_PROPERTY, "true");
         pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
         pods.responder = arrival -> arrival.path().equals(container)
                 ? Reply.of(404, 50)
@@ -200,6 +207,7 @@ class StorageDiscoveryTest {
     @ParameterizedTest
     @ValueSource(strings = {"/", "/pods/"})
     void infersNothingInsideStorage(String container) {
+        System.setProperty(PodContainers.INFERENCE_PROPERTY, "true");
         pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
         pods.responder = arrival -> Reply.of(
                 200,
@@ -230,6 +238,7 @@ class StorageDiscoveryTest {
     @ParameterizedTest
     @CsvSource({"/,401", "/pods/,403", "/,404", "/pods/,404"})
     void keepsLimitOfEnclosingStorageWhoseRootIsPrivate(String container, int status) {
+        System.setProperty(PodContainers.INFERENCE_PROPERTY, "true");
         pods.locator = SimulatedPods.createLocator(List.of(), List.of(SimulatedPods.ORIGIN));
         pods.responder = arrival -> arrival.path().equals(container)
                 ? Reply.of(status, 50)
