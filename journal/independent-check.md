@@ -259,8 +259,9 @@ if the pods' record shows the link and the denial, and reports it otherwise. The
 | 2539c6b7 | 4, none, subdomains | 4, with emptied disks | 645 | 826 | **24** |
 | f7f2b819 | 3, 3, subdomains | 7 partitions, pauses and kills | 511 | 580 | 0 |
 | 0bfd160c | 3, none, HTTP/1.1; mostly top-k under `demand` | 9 short pauses | 171 | 266 | 0 |
+| 601f8970 | 3, 3, direct subdomains | 3 of a zone, 1 of the supervisor | 379 | 998 | 0 |
 
-The 24 are clients that could not submit within 150 s. That cluster had a lower priority than two others on the same three cores, and recovered about two minutes after they had ended. Its answers were right. The run was not repeated.
+The 24 are clients that could not submit within 150 s. For its first two minutes, that cluster shared three cores with another of higher priority. It recovered about two minutes later, while a node with an emptied disk rejoined. Its answers were right. The run was not repeated.
 
 **Comparisons with 309add1e** found no difference: 3,019 queries of random shapes and odd IRIs for the cache of shapes, 237 with odd URLs and literals for URLs in bytes and the row encoder, and 1,293 JSON-LD documents
 with relative, nested and per-user contexts for the shared contexts.
