@@ -106,3 +106,15 @@ succeeded before the server repeated the body. The node kept its lease, so it sa
 A later change of timing gave the same result in 2 of 199 seeds, where that origin had no other connection that failed. A failed connection to any origin
 now counts, which fixed the seed that was repeated. If no connection of the event loop fails, such a body is still listed as `timeout`. Repeating every begun response once would
 close that gap, but double the timeout of each pod that stalls in mid-body, and was not tried.
+
+## Traces that differed between processes
+`producesSameTraceForSameSeed` compares runs in one JVM, so it misses what is drawn once per process. At c9ddef09, each of seeds 0 to 3 had two traces in two JVMs.
+
+| Cause | Fix |
+| --- | --- |
+| `HotDocumentCache` indexed its slots by the identity hash of a `PredicateSet`. Found by reading; its effect alone was not measured | The hash is that of the predicates |
+| Admission probed its executors in the order of a `Map.of`, which each JVM salts | An ordered map |
+
+The second was found by printing every socket write and the stack of every `execute`, and comparing two JVMs. Seed 3 had exactly two traces, which did not follow
+`-XX:hashCode`. That points to `Map.of` or `Set.of`. The secret of `KeyedHash` and the prefix of `Placeholders` were wrong guesses.
+Afterwards, seeds 0 to 40 each had one trace in two or three JVMs, one of them with random identity hashes.

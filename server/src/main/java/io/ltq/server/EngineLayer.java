@@ -1,5 +1,6 @@
 package io.ltq.server;
 
+import com.google.common.collect.ImmutableMap;
 import io.ltq.cluster.ClusterCertificates;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.membership.ZooKeeperMembership;
@@ -18,7 +19,6 @@ import io.ltq.server.admission.LoadReport;
 import io.ltq.server.admission.LoadSources;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +113,8 @@ public final class EngineLayer {
     public LoadSources createLoadSources() {
         return new LoadSources(
                 EngineThreads.listLoops(threads.queryLoops()),
-                Map.of(
+                // Ordered, because a simulation's trace depends on the order of the probes.
+                ImmutableMap.of(
                         "network_loops", EngineThreads.listLoops(threads.networkLoops()),
                         "parsers", List.of(threads.parsers())),
                 fetcher::getPeerLoads,
