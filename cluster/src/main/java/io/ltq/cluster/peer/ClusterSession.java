@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.ltq.api.PodCredential;
 import io.ltq.engine.rdf.PredicateSet;
@@ -194,6 +195,14 @@ final class ClusterSession implements FetchSession {
         faultDelay.recordDelay(durationNanos, time.getNanos());
     }
 
+    /**
+     * Records the time for which {@code slot} was with a holder that gave no result. It is lost, because the next holder
+     * queues the request and starts its timeout anew.
+     */
+    void recordLostHold(int slot) {
+        recordFaultDelay(MILLISECONDS.toNanos(RequestTable.readClockMillis(time) - requests.getHeldSinceMillis(slot)));
+    }
+
     /** Records a fault delay for a silent or slow peer connection, unless such delays have reached their limit. */
     void recordNetworkDelay(long durationNanos) {
         if (networkDelayNanos.get() < FetchTimes.MAX_EXTENSION_NANOS) {
@@ -219,8 +228,9 @@ final class ClusterSession implements FetchSession {
 
     synchronized void requestLocally(IntList slots) {
         if (!closed) {
+            int nowMillis = RequestTable.readClockMillis(time);
             slots.forEach(slot -> {
-                requests.holdRequest(slot, LOCAL_HOLDER, 0);
+                requests.holdRequest(slot, LOCAL_HOLDER, nowMillis);
                 localSession.requestEncodedUrl(slot, requests.copyUrl(slot), requests.getPriority(slot));
             });
             localSession.flushRequests();
@@ -284,8 +294,11 @@ final class ClusterSession implements FetchSession {
     }
 
     private void onLocalReturn(int slot) {
-        if (requests.releaseRequest(slot, LOCAL_HOLDER) && !router.tryDivertRequest(this, slot, null)) {
-            router.retryRequest(this, slot);
+        if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
+            recordLostHold(slot);
+            if (!router.tryDivertRequest(this, slot, null)) {
+                router.retryRequest(this, slot);
+            }
         }
     }
 

@@ -1,8 +1,5 @@
 package io.ltq.cluster.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.ltq.api.PodCredential;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.peer.transport.Frames;
@@ -70,7 +67,7 @@ final class RequestSender {
         this.holderId = router.createHolderId();
         this.bodyDownloader = bodyDownloader;
         this.window = new RequestWindow(context.countPeers());
-        this.lastTickMillis = readClockMillis();
+        this.lastTickMillis = RequestTable.readClockMillis(context.time());
     }
 
     int getHolderId() {
@@ -211,7 +208,7 @@ final class RequestSender {
      * to every session that has used the connection: if this node's network is at fault, its local requests are slow too.
      */
     void recordFaultDelays() {
-        lastTickMillis = readClockMillis();
+        lastTickMillis = RequestTable.readClockMillis(context.time());
         long delayNanos = connection.getFaultDelayNanos();
         if (delayNanos > 0) {
             router.getSessions().stream()
@@ -239,15 +236,14 @@ final class RequestSender {
         releaseOpenRequests();
     }
 
-    /** The time since a request was sent is lost, because the next sender starts its pod's timeout anew. A late result is ignored. */
+    /** A late result is ignored. */
     private void releaseOpenRequests() {
-        int nowMillis = readClockMillis();
         for (ClusterSession session : router.getSessions()) {
             session.getFollowedLinks().removeLinks(this);
             RequestTable requests = session.getRequests();
             requests.streamHeldSlots().forEach(slot -> {
                 if (releaseRequest(session, slot)) {
-                    session.recordFaultDelay(MILLISECONDS.toNanos(nowMillis - requests.getHeldSinceMillis(slot)));
+                    session.recordLostHold(slot);
                     router.retryRequest(session, slot);
                 }
             });
@@ -268,6 +264,7 @@ final class RequestSender {
             return;
         }
         if (result == null) {
+            session.recordLostHold(slot);
             if (!tryDivertRequest(session, slot)) {
                 router.retryRequest(session, slot);
             }
@@ -325,11 +322,6 @@ final class RequestSender {
         }
         Frames.endFrame(output, startIndex);
         context.counters().addCount(PeerCounter.REQUESTS_SENT, count);
-    }
-
-    /** Only differences of these values have a meaning. */
-    private int readClockMillis() {
-        return (int) NANOSECONDS.toMillis(context.time().getNanos());
     }
 
     private void writeOpenSession(ByteBuf output, ClusterSession session) {

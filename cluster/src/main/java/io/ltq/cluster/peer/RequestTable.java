@@ -3,10 +3,12 @@ package io.ltq.cluster.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.ltq.engine.spi.FetchPriority;
+import io.ltq.engine.spi.TimeSource;
 import io.netty.buffer.ByteBuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -98,6 +100,11 @@ final class RequestTable {
 
     FetchPriority getPriority(int slot) {
         return PRIORITIES[getField(slot, PRIORITY)];
+    }
+
+    /** Returns a time for {@link #holdRequest}. Only differences of these values have a meaning. */
+    static int readClockMillis(TimeSource time) {
+        return (int) TimeUnit.NANOSECONDS.toMillis(time.getNanos());
     }
 
     int getHeldSinceMillis(int slot) {

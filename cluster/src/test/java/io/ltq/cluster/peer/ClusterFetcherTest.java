@@ -196,6 +196,29 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void countsWaitOfReturnedRequestAsFaultDelay() throws Exception {
+        Duration minDelay = Duration.ofMillis(500);
+        startNodes(null);
+        FetchSession session = openSession(60);
+        int requestId = sendRequest(session);
+        Request remoteRequest = ownerPods.takeRequest();
+
+        Thread.sleep(minDelay.toMillis() + 100);
+        cluster.setOwners(shard -> executor.getSelf());
+        remoteRequest.returnToExecutor();
+        Request localRequest = executorPods.takeRequest();
+        Duration remoteDelay = Duration.ofNanos(session.getFaultDelayNanos());
+        Thread.sleep(minDelay.toMillis() + 100);
+        replaceOwner();
+        localRequest.returnToExecutor();
+
+        assertThat(waitForResult(requestId)).isEqualTo(ABSENT);
+        assertThat(remoteDelay).isGreaterThanOrEqualTo(minDelay);
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos()))
+                .isBetween(remoteDelay.plus(minDelay), Duration.ofMinutes(1));
+    }
+
+    @Test
     void lateResultOfClosedSessionNeverReachesAnotherSession() throws Exception {
         startNodes(null);
         FetchSession closedSession = openSession(60);
