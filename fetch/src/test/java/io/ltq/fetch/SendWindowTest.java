@@ -18,11 +18,11 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest extends LoopbackFixture {
-    private static final int BACKGROUND_COUNT = 10_000;
+    private static final int BACKGROUND_COUNT = 20_000;
     private static final int INITIAL_COUNT = 40;
 
     /** Each of the fixture's two event loops has a connection. */
-    private static final int TOTAL_WINDOW_SIZE = 2 * 2048;
+    private static final int TOTAL_WINDOW_SIZE = 2 * 8192;
 
     private final AtomicInteger fetchedCount = new AtomicInteger();
 

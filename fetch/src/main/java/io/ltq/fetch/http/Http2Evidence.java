@@ -17,9 +17,9 @@ final class Http2Evidence extends ConnectionEvidence {
 
     /**
      * Unconfirmed requests are in the buffers of the path, where no later request can pass them. This many let a connection carry
-     * 40,000 requests a second if a confirmation takes 50 ms. See journal/first-result-tail.md.
+     * 40,000 requests a second if a confirmation takes 200 ms. See journal/first-result-tail.md.
      */
-    private static final int MAX_UNCONFIRMED_BACKGROUND_COUNT = 2048;
+    private static final int MAX_UNCONFIRMED_BACKGROUND_COUNT = 8192;
 
     /** Bounds the background requests that precede later foreground ones if a write is blocked. */
     private static final int MAX_SEND_WINDOW = 512;

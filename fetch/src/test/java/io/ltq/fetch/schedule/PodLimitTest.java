@@ -272,6 +272,21 @@ class PodLimitTest {
     }
 
     @Test
+    void skipsQueueOfBusyStalledPodAtDirectOrigin() {
+        pods.isDirect = true;
+        pods.responder = arrival -> Reply.of(200, SimulatedPods.NEVER);
+        List<Demand> demands = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            demands.addAll(pods.requestDocuments("user" + index, "/pod/document" + index + "-", 1));
+            pods.runFor(30);
+        }
+        pods.runFor(4200);
+
+        assertThat(demands).allMatch(demand -> demand.result != null);
+        assertThat(demands.subList(50, 100)).extracting(Demand::getReason).containsOnly(Reason.POD_UNAVAILABLE);
+    }
+
+    @Test
     void readsUrgentDocumentOfPodThatRecoveredBeforeTheQueryWasAccepted() {
         pods.priority = FetchPriority.URGENT;
         pods.responder = arrival -> Reply.of(200, arrival.timeMs() < 1000 ? SimulatedPods.NEVER : 50);

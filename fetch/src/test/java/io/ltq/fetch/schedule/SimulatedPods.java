@@ -103,6 +103,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int requestRate = SendAuthority.POD_PERMIT_COUNT;
     int overflowPermitCount;
     boolean ownedElsewhere;
+    boolean isDirect;
     long refusesConnectionsUntilMs;
 
     /** If present, it receives the exchanges instead of the network. */
@@ -313,6 +314,9 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
                     exchange.getHeaderFields().contains(HeaderField.NO_CACHE),
                     nowMs);
             arrivals.add(arrival);
+            if (isDirect) {
+                boundArrival(0);
+            }
             Reply reply = responder.apply(arrival);
             runAfter(reply.delayMs(), () -> deliverResponse(reply, requireNonNullElse(reply.body(), authorization)));
         }
@@ -332,7 +336,7 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             for (int index = 0; index < reply.fields().length; index += 2) {
                 head.addField(reply.fields()[index], reply.fields()[index + 1]);
             }
-            exchange.onArrivalBounded(0);
+            boundArrival(0);
             exchange.onComplete(exchange.onHead(head) ? Body.of(body.getBytes(UTF_8)) : null);
         }
     }
