@@ -4,8 +4,6 @@ import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
-import io.ltq.server.http.ApiCall;
-import io.ltq.server.http.TraceParent;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -79,10 +77,10 @@ public final class QueryRecorder {
         }
     }
 
-    /** Records that {@code call} has reached {@code query}. The call that made it run here gives its span a parent. */
-    public void recordCall(ApiCall call, QueryHandle query) {
+    /** Records that a call has reached {@code query}. The {@code traceParent} header of the call that made it run here is its span's parent. */
+    public void recordCall(QueryHandle query, @Nullable String traceParent) {
         if (tracer != null) {
-            tracer.traceQuery(query, TraceParent.findHeader(call.getRequest()));
+            tracer.traceQuery(query, traceParent);
         }
     }
 

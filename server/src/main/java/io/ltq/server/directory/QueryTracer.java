@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.ltq.api.CriticalPath;
 import io.ltq.api.QueryEvent;
 import io.ltq.engine.execution.QueryHandle;
-import io.ltq.server.http.TraceParent;
 import io.opentelemetry.api.trace.Span;
 import io.opentelemetry.api.trace.SpanKind;
 import io.opentelemetry.api.trace.StatusCode;
@@ -25,15 +24,16 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  * when the query stops, and have only fixed names, times and counts. Thread-safe; only {@link #close} blocks.
  */
 public final class QueryTracer implements AutoCloseable {
-    private static final TextMapGetter<TraceParent> HEADER_GETTER = new TextMapGetter<>() {
+    private static final String PARENT_KEY = "traceparent";
+    private static final TextMapGetter<String> HEADER_GETTER = new TextMapGetter<>() {
         @Override
-        public Iterable<String> keys(TraceParent parent) {
-            return List.of(TraceParent.HEADER);
+        public Iterable<String> keys(String parent) {
+            return List.of(PARENT_KEY);
         }
 
         @Override
-        public @Nullable String get(@Nullable TraceParent parent, String key) {
-            return parent != null && key.equals(TraceParent.HEADER) ? parent.value() : null;
+        public @Nullable String get(@Nullable String parent, String key) {
+            return key.equals(PARENT_KEY) ? parent : null;
         }
     };
 
@@ -74,7 +74,7 @@ public final class QueryTracer implements AutoCloseable {
     }
 
     /** Exports {@code query} under {@code parent} once it stops, unless an earlier call has traced this execution. */
-    void traceQuery(QueryHandle query, @Nullable TraceParent parent) {
+    void traceQuery(QueryHandle query, @Nullable String parent) {
         Start start = untracedStarts.remove(query);
         if (start != null) {
             query.getStopFuture().thenRun(() -> exportSpans(query, start, parent));
@@ -87,7 +87,7 @@ public final class QueryTracer implements AutoCloseable {
         sdk.close();
     }
 
-    private void exportSpans(QueryHandle query, Start start, @Nullable TraceParent parent) {
+    private void exportSpans(QueryHandle query, Start start, @Nullable String parent) {
         Instant endTime = Instant.now();
         CriticalPath path = query.getCriticalPath();
         // The traversal begins before the query's id is durable, which is when its start is recorded.

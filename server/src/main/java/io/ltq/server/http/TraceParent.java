@@ -29,6 +29,12 @@ public record TraceParent(String value, String traceId) {
         }
     }
 
+    /** Returns the value of the valid header of {@code call}, or null. */
+    public static @Nullable String findValue(ApiCall call) {
+        TraceParent parent = findHeader(call.getRequest());
+        return parent == null ? null : parent.value();
+    }
+
     /** Returns null unless {@code request} has a valid header, since the standard says to ignore an invalid one. */
     public static @Nullable TraceParent findHeader(HttpServerRequest request) {
         String value = request.getHeader(HEADER);

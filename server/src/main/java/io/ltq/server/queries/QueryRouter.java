@@ -15,6 +15,7 @@ import io.ltq.server.directory.QueryReleasedException;
 import io.ltq.server.directory.UnverifiedRenewalException;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
+import io.ltq.server.http.TraceParent;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,7 @@ public final class QueryRouter {
             QueryIntent intent,
             Function<QueryLocation.Local, Future<Void>> responder) {
         Function<QueryLocation.Local, Future<Void>> recordingResponder = local -> {
-            recorder.recordCall(call, local.query());
+            recorder.recordCall(local.query(), TraceParent.findValue(call));
             return responder.apply(local);
         };
         CompletableFuture<QueryLocation> lookup = call.isForwarded()

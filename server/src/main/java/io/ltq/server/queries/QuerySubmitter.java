@@ -165,7 +165,7 @@ public final class QuerySubmitter {
                             readiness.isOutOfService() ? Duration.ZERO : READINESS_TIMEOUT,
                             () -> startQuery()
                                     .onSuccess(query -> TraceParent.logQuery(call, query))
-                                    .onSuccess(query -> recorder.recordCall(call, query))
+                                    .onSuccess(query -> recorder.recordCall(query, TraceParent.findValue(call)))
                                     .compose(responder))
                     .<Void>mapEmpty()
                     .recover(failure -> Future.failedFuture(
