@@ -119,15 +119,23 @@ public final class Requester {
         return poolDelayNanos > 0;
     }
 
-    /** Adds the {@code delayNanos} that end at {@code nowNanos} to the fault delay, as far as it does not include them. */
+    /** As {@link #recordFaultDelay}, unless the waits in pools have reached their limit. */
     synchronized void recordPoolDelay(long delayNanos, long nowNanos) {
-        long uncountedNanos = wasFaultDelayed ? Math.min(delayNanos, nowNanos - faultStartNanos) : delayNanos;
-        if (faultDelayedCount == 0 && uncountedNanos > 0 && poolDelayNanos < FetchTimes.MAX_EXTENSION_NANOS) {
-            poolDelayNanos += uncountedNanos;
-            endedFaultNanos += uncountedNanos;
-            faultStartNanos = nowNanos;
-            wasFaultDelayed = true;
+        if (poolDelayNanos < FetchTimes.MAX_EXTENSION_NANOS) {
+            poolDelayNanos += recordFaultDelay(delayNanos, nowNanos);
         }
+    }
+
+    /** Adds the {@code delayNanos} that end at {@code nowNanos}, as far as they follow all earlier delays. Returns the increase. */
+    synchronized long recordFaultDelay(long delayNanos, long nowNanos) {
+        long uncountedNanos = wasFaultDelayed ? Math.min(delayNanos, nowNanos - faultStartNanos) : delayNanos;
+        if (faultDelayedCount != 0 || uncountedNanos <= 0) {
+            return 0;
+        }
+        endedFaultNanos += uncountedNanos;
+        faultStartNanos = nowNanos;
+        wasFaultDelayed = true;
+        return uncountedNanos;
     }
 
     boolean isClosed() {

@@ -117,8 +117,8 @@ final class RetryPolicy {
     void handleFailure(PodRequest request, Failure failure, boolean isAuthorized) {
         boolean wasSent = request.state == PodRequest.State.SENT;
         // A process without authority may itself be cut off from the network.
-        if (NETWORK_FAILURES.contains(failure.kind()) && !isAuthorized) {
-            request.endRequest(outcomes::resubmitWaiter);
+        if (!isAuthorized && (NETWORK_FAILURES.contains(failure.kind()) || failure.kind() == Failure.Kind.WITHDRAWN)) {
+            request.endRequest(this::resubmitAfterAuthorityLoss);
             return;
         }
         FetchResult.Missed result =
@@ -150,6 +150,13 @@ final class RetryPolicy {
             }
             case BLOCKED_ADDRESS, PROTOCOL_ERROR, TOO_LARGE -> failWaiters(request, result);
         }
+    }
+
+    /** The waiter goes to the end of a queue again, so the time since it joined the pod is fault delay. */
+    private void resubmitAfterAuthorityLoss(Waiter waiter) {
+        long nowNanos = clock.getMonotonicNanos();
+        waiter.requester.recordFaultDelay(nowNanos - waiter.joinedAtNanos, nowNanos);
+        outcomes.resubmitWaiter(waiter);
     }
 
     private static Reason getReason(Failure.Kind kind) {

@@ -106,6 +106,22 @@ class RouteFaultTest {
     }
 
     @Test
+    void countsWaitOfRequestThatIsWithdrawnAtLeaseLossAsFaultDelay() {
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(400));
+        network.dropPackets(path -> true, ofSeconds(1));
+        FetchSession session = requestDocument(fetcher, "second");
+        simulation.runFor(ofMillis(500));
+
+        grant = PermitGrant.NONE;
+        fetcher.stopUnauthorizedSends();
+        simulation.runFor(ofMillis(100));
+
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).isBetween(ofMillis(550), ofMillis(600));
+    }
+
+    @Test
     void repeatsRequestWhoseResponseAwaitsTheServersRetransmissionBackoff() {
         requestDocument(startFetcher(true), "document");
         simulation.runFor(ofMillis(150));
@@ -200,7 +216,7 @@ class RouteFaultTest {
         return process.runMain(() -> new PodFetcher(FetchConfig.DEFAULT, () -> policy, authority, eventLoop, process));
     }
 
-    private void requestDocument(PodFetcher fetcher, String name) {
+    private FetchSession requestDocument(PodFetcher fetcher, String name) {
         long nowNanos = process.getNanos();
         CompletableFuture<FetchResult> result = new CompletableFuture<>();
         results.add(result);
@@ -210,6 +226,7 @@ class RouteFaultTest {
                 (requestId, fetchResult) -> result.complete(fetchResult));
         session.requestDocument(0, origin + "/pod/" + name, FetchPriority.URGENT);
         session.flushRequests();
+        return session;
     }
 
     private void assertAllAnswered() {
