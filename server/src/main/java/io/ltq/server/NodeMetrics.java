@@ -94,39 +94,12 @@ final class NodeMetrics implements AutoCloseable {
                 () -> admission.getLoadReport().windowSize());
         addGauge(
                 "ltq.admission.cluster.delay.seconds",
-                "Median of the nodes' longest standing delays, to which the window adapts",
-                () -> admission.getState().cluster().typical().delaySeconds());
-        addGauge(
-                "ltq.admission.cluster.utilization",
-                "Median of the nodes' used shares of their CPU, to which the window adapts",
-                () -> admission.getState().cluster().typical().utilization());
-        addGauge(
-                "ltq.admission.cluster.work.documents",
-                "Mean work in flight per node; refusals begin at about 0.7 of the window",
-                () -> admission.getState().cluster().typical().background().work());
-        addGauge(
-                "ltq.admission.upper.delay.seconds",
-                "Standing delay at the 80th percentile of the nodes; the window shrinks from 0.04 at any utilization",
-                () -> admission.getState().cluster().upperDelaySeconds());
-        addGauge(
-                "ltq.admission.lasting.delay.seconds",
-                "Longest standing delay among the nodes whose queues have been long for seconds",
-                () -> admission.getState().cluster().lastingDelaySeconds());
-        addGauge(
-                "ltq.admission.window.usable.share",
-                "Share of the window that the slowest node allows",
-                () -> admission.getState().usableShare());
-        addGauge(
-                "ltq.admission.executor.share",
-                "Share of its new queries that the node keeps; below 1 while it is slower than its peers, or new",
-                () -> admission.getState().executorShare());
-        FunctionCounter.builder("ltq.admission.forwards", admission, source -> (double) source.getForwardedCount())
-                .description("New queries that this node passed to a less loaded peer")
-                .register(registry);
+                "Mean of the nodes' longest standing delays, to which the window adapts",
+                () -> admission.getClusterReport().delaySeconds());
         addGauge(
                 "ltq.admission.target.delay.seconds",
                 "Cluster delay from which the window shrinks",
-                () -> admission.getState().targetDelaySeconds());
+                admission::getTargetDelaySeconds);
         admission
                 .getQueueDelays()
                 .forEach((queue, delay) -> Gauge.builder("ltq.admission.delay.seconds", delay::getAsDouble)

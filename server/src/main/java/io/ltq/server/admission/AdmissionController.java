@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
@@ -96,7 +95,6 @@ public final class AdmissionController implements AutoCloseable {
     private final Map<Ticket, QueryHandle> runningQueries = Collections.synchronizedMap(new LinkedHashMap<>());
     private final ScheduledExecutorService sampler;
     private final AtomicLongArray refusalCounts = new AtomicLongArray(Refusal.values().length);
-    private final LongAdder forwardedCount = new LongAdder();
     private volatile List<Peer> readyPeers = List.of();
     private long lastSampleNanos;
 
@@ -115,7 +113,7 @@ public final class AdmissionController implements AutoCloseable {
         queues = new QueueMonitor(sources, machine.time()::getNanos);
         throttle = new WorkThrottle(policy.getSpareRate(), machine.time().getNanos());
 
-        sampler.scheduleWithFixedDelay(this::probeQueues, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        sampler.scheduleWithFixedDelay(queues::submitProbes, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         long tickMillis = ClusterTimes.TICK_INTERVAL.toMillis();
         sampler.scheduleWithFixedDelay(this::runSampler, tickMillis, tickMillis, TimeUnit.MILLISECONDS);
     }
@@ -134,11 +132,7 @@ public final class AdmissionController implements AutoCloseable {
     /** Returns a peer that should run {@code submission} instead of this node, or null. */
     public @Nullable Member findLessLoadedPeer(Submission submission) {
         Peer peer = policy.selectPeer(submission, readyPeers, Peer::report, machine.random());
-        if (peer == null) {
-            return null;
-        }
-        forwardedCount.increment();
-        return peer.member();
+        return peer == null ? null : peer.member();
     }
 
     /** Returns false if {@link #addTemplate} should precede the decision on {@code submission}. */
@@ -217,8 +211,9 @@ public final class AdmissionController implements AutoCloseable {
         return policy.createReport();
     }
 
-    public AdmissionState getState() {
-        return policy.getState();
+    /** Returns the mean of the latest reports of all ready nodes. */
+    public LoadReport getClusterReport() {
+        return policy.getClusterReport();
     }
 
     /** Returns the standing delay, in seconds, by the name of each queue. */
@@ -226,9 +221,9 @@ public final class AdmissionController implements AutoCloseable {
         return queues.getDelays();
     }
 
-    /** Returns how many queries {@link #findLessLoadedPeer} has assigned to a peer. */
-    public long getForwardedCount() {
-        return forwardedCount.sum();
+    /** Returns the cluster's mean delay from which the window shrinks. */
+    public double getTargetDelaySeconds() {
+        return policy.getTargetDelaySeconds();
     }
 
     public long getRefusalCount(Refusal refusal) {
@@ -243,13 +238,6 @@ public final class AdmissionController implements AutoCloseable {
     private LtqException refuseQuery(Refusal refusal) {
         refusalCounts.incrementAndGet(refusal.ordinal());
         return new LtqException(ErrorCode.BUSY, refusal.getDetail() + "; retry later");
-    }
-
-    /** A probe wakes a thread, and no query waits for one while the whole cluster is idle. */
-    private void probeQueues() {
-        if (!isIdle() || getState().cluster().typical().background().work() > 0) {
-            queues.submitProbes();
-        }
     }
 
     private void runSampler() {
@@ -281,9 +269,7 @@ public final class AdmissionController implements AutoCloseable {
         LoadSample sample = new LoadSample(
                 intervalSeconds,
                 machine.cpuUtilization().applyAsDouble(intervalSeconds),
-                machine.compilationShare().getAsDouble(),
                 queues.sampleQueues(intervalSeconds),
-                queues.getBlockingDelaySeconds(),
                 sources.memoryUtilization().getAsDouble(),
                 sources.poolDelayedQueryCount().getAsInt(),
                 sources.backlogExtent().get() != BacklogExtent.NONE,
@@ -292,9 +278,7 @@ public final class AdmissionController implements AutoCloseable {
         throttle.setRate(policy.getSpareRate());
         overloadClock.recordInterval(
                 intervalSeconds,
-                Math.max(
-                        sample.blockingDelaySeconds(),
-                        getState().cluster().typical().delaySeconds()));
+                Math.max(sample.delaySeconds(), getClusterReport().delaySeconds()));
     }
 
     private static List<Peer> listReadyPeers(Map<Member, PeerLoad> loads) {

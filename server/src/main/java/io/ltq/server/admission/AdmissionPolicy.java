@@ -31,25 +31,24 @@ final class AdmissionPolicy {
     /** The time in which a bucket receives the unused window. It exceeds the age of reports, so the rate is stable. */
     static final double REFILL_SECONDS = 0.5;
 
-    /** The standing delay from which a node refuses whatever its bucket holds. */
+    /** The standing delay at which a node refuses whatever its bucket holds. */
     static final double MAX_DELAY_SECONDS = 0.3;
 
     /** The bucket of a single node, in windows. The arrivals at many nodes vary less in sum, so each needs less. */
     private static final double SINGLE_NODE_BURST = 1.5;
 
     private static final double MIN_BURST = 0.4;
-    private static final double MIN_TOKEN_SHARE = 0.1;
-    private static final double MAX_TOKEN_SHARE = 2;
+    private static final double SATURATED_UTILIZATION = 0.9;
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
     private static final double MAX_BACKGROUND_MEMORY_UTILIZATION = 0.5;
 
     /** A failover makes fewer queries than this overdue, and only for seconds. */
     private static final double MAX_OVERDUE_SHARE = 0.25;
 
-    /** A peer with more pressure may be full when a forwarded query arrives. */
-    private static final double MAX_PEER_PRESSURE = 0.75;
+    /** A forwarded stream costs CPU and depends on two nodes, so a peer's pressure must be lower by this much. */
+    private static final double FORWARDING_MARGIN = 0.6;
 
-    /** Reports are slightly old and all nodes read the same ones, so the best of all peers would be flooded. More are read only while none qualifies. */
+    /** Reports are slightly old and all nodes read the same ones, so the best of all peers would be flooded. */
     private static final int SAMPLED_PEER_COUNT = 4;
 
     /** The share of the window from which a user's further queries are background. */
@@ -57,9 +56,6 @@ final class AdmissionPolicy {
 
     /** From this pressure on, the rest of the background bucket is kept for interactive queries. */
     private static final double MAX_BATCH_PRESSURE = 0.1;
-
-    /** See {@link WorkWindow#getLoad}. */
-    private static final double MAX_BATCH_LOAD = 0.7;
 
     /** Accepted queries of any size must end, also while others fill the window. */
     private static final double MIN_THROTTLED_SHARE = 0.1;
@@ -94,13 +90,13 @@ final class AdmissionPolicy {
         }
 
         private void refillTokens(double seconds) {
+            double speed = getRelativeSpeed();
             double unusedWork = Math.max(
-                    0,
-                    window.getUsableShare() * window.getSize()
-                            - cluster.typical().getLoad(isBackground).work());
+                    0, window.getUsableSize() - cluster.getLoad(isBackground).work());
             takenWork = Math.max(
                     0,
-                    Math.min(takenWork, 2 * getBurstWork()) - getTokenShare() * unusedWork * seconds / REFILL_SECONDS);
+                    Math.min(takenWork, 2 * getBurstWork())
+                            - Math.min(2, speed * speed) * unusedWork * seconds / REFILL_SECONDS);
         }
 
         private void checkProgress() {
@@ -127,7 +123,7 @@ final class AdmissionPolicy {
         }
 
         private double getUsedBurst() {
-            return Math.min(1, takenWork / getBurstWork());
+            return Math.min(1, takenWork / getBurstWork() / Math.min(1, getRelativeSpeed()));
         }
 
         private @Nullable Refusal findRefusal() {
@@ -137,22 +133,13 @@ final class AdmissionPolicy {
             if (isBackground) {
                 return Refusal.NO_SPARE_CAPACITY;
             }
-            if (isOverloaded()) {
-                return Refusal.NODE_OVERLOADED;
-            }
-            return window.getUsableShare() < 1 ? Refusal.SLOW_NODE : Refusal.CAPACITY;
-        }
-
-        private Load createLoad(double work) {
-            return new Load((float) work, (float) Math.max(getPressure(), 1 - getExecutorShare()));
+            return isOverloaded() ? Refusal.NODE_OVERLOADED : Refusal.CAPACITY;
         }
     }
 
     private final int coreCount;
     private final int queryLoopCount;
     private final WorkWindow window;
-    private final ExecutorShare executorShare = new ExecutorShare();
-    private final LastingDelay lastingDelay = new LastingDelay();
     private final WorkInFlight inFlight = new WorkInFlight();
     private final Bucket foreground = new Bucket(false);
     private final Bucket background = new Bucket(true);
@@ -172,12 +159,13 @@ final class AdmissionPolicy {
     /** The one query of a new template that is foreground, so that the template is measured at any load. */
     private @Nullable Ticket probe;
 
-    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, 0, 0, false, 0);
+    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, false, 0);
+    private int nodeCount = 1;
 
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
     private double idlePeerRate;
 
-    private ClusterLoad cluster = ClusterLoad.of(List.of(new LoadReport(0, 0, 0, 0, 0, 0, Load.NONE, Load.NONE)));
+    private LoadReport cluster = new LoadReport(0, 0, 0, 0, Load.NONE, Load.NONE);
 
     AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
         this.coreCount = coreCount;
@@ -212,19 +200,17 @@ final class AdmissionPolicy {
         return findRefusal(createTicket(submission));
     }
 
-    /** Returns the one of {@code peers} that should run {@code submission}, or null. Forwarding delays a query, so it is the exception. */
+    /** Returns the one of {@code peers} that should run {@code submission} instead of this node, or null. */
     synchronized <P> @Nullable P selectPeer(
             Submission submission, List<P> peers, Function<P, LoadReport> reports, RandomGenerator random) {
         Ticket ticket = createTicket(submission);
-        // An idle node keeps a query, since only that shows its speed as an executor.
-        boolean mayKeep = findRefusal(ticket) == null && (isIdle() || random.nextDouble() < executorShare.getShare());
-        if (mayKeep || !mayPeerHaveRoom(ticket.isBackground)) {
+        if (!mayPeerHaveRoom(ticket.isBackground)) {
             return null;
         }
-        double lowestPressure = MAX_PEER_PRESSURE;
+        double lowestPressure = (findRefusal(ticket) == null ? getBucket(ticket).getPressure() : 1) - FORWARDING_MARGIN;
         P selected = null;
         int firstIndex = random.nextInt(Math.max(1, peers.size()));
-        for (int offset = 0; offset < peers.size() && (offset < SAMPLED_PEER_COUNT || selected == null); offset++) {
+        for (int offset = 0; offset < Math.min(SAMPLED_PEER_COUNT, peers.size()); offset++) {
             P peer = peers.get((firstIndex + offset) % peers.size());
             double pressure = reports.apply(peer).getLoad(ticket.isBackground).pressure();
             if (pressure < lowestPressure) {
@@ -282,27 +268,27 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), seconds);
         throttledRate.addSample(intervalThrottledWork / seconds, seconds);
         intervalThrottledWork = 0;
-        lastingDelay.recordSample(seconds, sample.blockingDelaySeconds());
         recordComputation();
-        boolean isSaturated = sample.utilization() * (1 - sample.compilationShare()) >= WorkWindow.SATURATED_UTILIZATION
-                || sample.delaySeconds() >= window.getTargetDelaySeconds();
+        boolean isSaturated =
+                sample.utilization() >= SATURATED_UTILIZATION || sample.delaySeconds() >= getTargetDelaySeconds();
         for (Ticket ticket : inFlight.getTickets()) {
             ticket.ageSeconds += seconds;
             ticket.unsaturatedSeconds += isSaturated ? 0 : seconds;
         }
-        cluster = ClusterLoad.of(
-                Stream.concat(Stream.of(createReport()), peerReports.stream()).toList());
-        idlePeerRate = peerReports.isEmpty() || cluster.typical().foreground().work() > 0
+        List<LoadReport> reports =
+                Stream.concat(Stream.of(createReport()), peerReports.stream()).toList();
+        nodeCount = reports.size();
+        cluster = LoadReport.average(reports);
+        idlePeerRate = peerReports.isEmpty() || cluster.foreground().work() > 0
                 ? 0
                 : Math.max(
                         0,
                         getWindowRate()
-                                - LoadReport.summarizeReports(peerReports)
-                                                .background()
-                                                .work()
-                                        / FLIGHT_SECONDS);
-        window.recordLoad(seconds, cluster, sample.compilationShare());
-        executorShare.recordSample(seconds, getRelativeSpeed(), isIdle(), peerReports);
+                                - LoadReport.average(peerReports).background().work() / FLIGHT_SECONDS);
+        window.recordLoad(
+                seconds,
+                cluster,
+                reports.stream().mapToDouble(LoadReport::delaySeconds).max().orElseThrow());
         for (Bucket bucket : List.of(foreground, background)) {
             bucket.refillTokens(seconds);
             bucket.checkProgress();
@@ -314,16 +300,20 @@ final class AdmissionPolicy {
         return new LoadReport(
                 (float) Math.min(1, Math.max(0, utilization.getMean())),
                 (float) sample.delaySeconds(),
-                (float) sample.blockingDelaySeconds(),
-                (float) lastingDelay.getSeconds(),
                 (float) window.getSize(),
                 (float) background.getUsedBurst(),
-                foreground.createLoad((double) inFlight.getCompetingWork(false)),
-                background.createLoad(throttledWork + (double) inFlight.getCompetingWork(true)));
+                new Load((float) inFlight.getCompetingWork(false), (float) foreground.getPressure()),
+                new Load((float) (throttledWork + (double) inFlight.getCompetingWork(true)), (float)
+                        background.getPressure()));
     }
 
-    synchronized AdmissionState getState() {
-        return new AdmissionState(cluster, window.getTargetDelaySeconds(), window.getUsableShare(), getExecutorShare());
+    /** Returns the mean of the latest reports of all ready nodes. */
+    synchronized LoadReport getClusterReport() {
+        return cluster;
+    }
+
+    synchronized double getTargetDelaySeconds() {
+        return window.getTargetDelaySeconds();
     }
 
     synchronized boolean isIdle() {
@@ -376,9 +366,11 @@ final class AdmissionPolicy {
         return getBucket(ticket).findRefusal();
     }
 
-    /** A standing queue shrinks the window, and with it the foreground's bucket, so batch queries stop before that. */
+    /** A standing queue shrinks the window, and with it the foreground's bucket, so batch queries stop at half of its target. */
     private boolean hasRoomForBatch() {
-        return isIdle() || (background.getPressure() < MAX_BATCH_PRESSURE && window.getLoad() < MAX_BATCH_LOAD);
+        return isIdle()
+                || (background.getPressure() < MAX_BATCH_PRESSURE
+                        && cluster.delaySeconds() < getTargetDelaySeconds() - WorkWindow.TARGET_DELAY_SECONDS / 2);
     }
 
     private boolean exceedsComputationLimit(Ticket ticket) {
@@ -420,31 +412,21 @@ final class AdmissionPolicy {
 
     /** While the cluster as a whole is full, a peer's room is gone before its report arrives. */
     private boolean mayPeerHaveRoom(boolean isBackground) {
-        return cluster.nodeCount() > 1
-                && cluster.typical().getLoad(isBackground).pressure() < MAX_PEER_PRESSURE;
+        return nodeCount > 1 && cluster.getLoad(isBackground).pressure() < FORWARDING_MARGIN;
     }
 
     private Bucket getBucket(Ticket ticket) {
         return ticket.isBackground ? background : foreground;
     }
 
-    /** A node whose queues are longer than the others' gets fewer tokens, so it runs fewer queries also in a full cluster. */
-    private double getTokenShare() {
-        double speed = getRelativeSpeed();
-        return Math.min(MAX_TOKEN_SHARE, speed * speed) * Math.max(MIN_TOKEN_SHARE, getExecutorShare());
-    }
-
+    /** A node whose queues are longer than the others' gets fewer tokens, so its new queries move to peers. */
     private double getRelativeSpeed() {
-        return (WorkWindow.TARGET_DELAY_SECONDS + cluster.typical().delaySeconds())
+        return (WorkWindow.TARGET_DELAY_SECONDS + cluster.delaySeconds())
                 / (WorkWindow.TARGET_DELAY_SECONDS + sample.delaySeconds());
     }
 
-    private double getExecutorShare() {
-        return cluster.nodeCount() == 1 ? 1 : executorShare.getShare();
-    }
-
     private double getBurstWork() {
-        return window.getSize() * Math.max(MIN_BURST, SINGLE_NODE_BURST / Math.sqrt(cluster.nodeCount()));
+        return window.getSize() * Math.max(MIN_BURST, SINGLE_NODE_BURST / Math.sqrt(nodeCount));
     }
 
     private boolean isBacklog(long work) {

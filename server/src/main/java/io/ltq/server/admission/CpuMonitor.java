@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the share of its cores that this node uses, directly or through the kernel, or loses to its host. Not thread-safe. */
+/** Measures the share of its cores that this node uses, directly or through the kernel. Not thread-safe. */
 final class CpuMonitor {
     /**
-     * Interrupts and tunnels grow with the node's work but are not charged to its process. Machine load beyond this
-     * multiple of the process's own is taken to be unrelated.
+     * Interrupts, tunnels and steal time grow with the node's work but are not charged to its process. Machine load
+     * beyond this multiple of the process's own is taken to be unrelated.
      */
     private static final double MAX_MACHINE_TO_PROCESS_RATIO = 2;
 
@@ -35,26 +35,18 @@ final class CpuMonitor {
 
     /** Returns the utilization since the previous call, which was {@code intervalSeconds} ago. */
     double sampleUtilization(double intervalSeconds) {
+        double availableNanos = 1e9 * intervalSeconds * coreCount;
         long cpuNanos = operatingSystem.getProcessCpuTime();
-        double processShare = (double) (cpuNanos - lastCpuNanos) / (1e9 * intervalSeconds * coreCount);
         long compilationNanos = readCompilationNanos();
+        double processShare = (double) (cpuNanos - lastCpuNanos) / availableNanos;
         compilationShare.addSample(
-                (double) (compilationNanos - lastCompilationNanos) / (double) (cpuNanos - lastCpuNanos),
-                intervalSeconds);
+                (double) (compilationNanos - lastCompilationNanos) / availableNanos, intervalSeconds);
         lastCpuNanos = cpuNanos;
         lastCompilationNanos = compilationNanos;
-        return computeUtilization(processShare, machineCpu.sampleShares());
-    }
-
-    double getCompilationShare() {
-        return Math.min(MAX_COMPILATION_SHARE, compilationShare.getMean());
-    }
-
-    /** Stolen time counts in full: the more a host takes, the less the process can use. */
-    static double computeUtilization(double processShare, MachineCpu.Shares machine) {
-        return Math.max(
-                processShare,
-                Math.min(machine.running(), MAX_MACHINE_TO_PROCESS_RATIO * processShare) + machine.stolen());
+        double machineShare = Math.min(machineCpu.sampleUtilization(), MAX_MACHINE_TO_PROCESS_RATIO * processShare);
+        // JIT compilation saturates a cold JVM, but is no cost of its queries.
+        return Math.max(processShare, machineShare)
+                - Math.min(compilationShare.getMean(), MAX_COMPILATION_SHARE * processShare);
     }
 
     private long readCompilationNanos() {

@@ -1,6 +1,5 @@
 package io.ltq.server.admission;
 
-import io.ltq.cluster.membership.balance.Medians;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -12,34 +11,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param utilization the used share of the node's CPU
  * @param delaySeconds the standing delay of the node's longest queue
- * @param blockingDelaySeconds see {@link LoadSample#blockingDelaySeconds}
- * @param lastingDelaySeconds see {@link LastingDelay}
  * @param windowSize see {@link WorkWindow}
  * @param usedBurst the share of the node's burst that new queries have taken, whatever else makes it refuse them
  * @param foreground what a new foreground query competes with
  * @param background what a new background query competes with, which includes the foreground
  */
 public record LoadReport(
-        float utilization,
-        float delaySeconds,
-        float blockingDelaySeconds,
-        float lastingDelaySeconds,
-        float windowSize,
-        float usedBurst,
-        Load foreground,
-        Load background) {
+        float utilization, float delaySeconds, float windowSize, float usedBurst, Load foreground, Load background) {
     /**
      * The load of one priority.
      *
      * @param work the work in flight, in documents
-     * @param pressure the used share of the node's burst, or the share of its queries that it passes on as a slow node;
-     *     from 1 on it takes no query from a peer
+     * @param pressure the used share of the node's burst; from 1 on it accepts no query
      */
     public record Load(float work, float pressure) {
         public static final Load NONE = new Load(0, 0);
     }
 
-    private static final int ENCODED_BYTES = 10 * Float.BYTES;
+    /** Caps a node's part in the mean delay, so that one machine's stall does not cost the window a minute of growth. */
+    private static final int MAX_DELAY_TO_TARGET = 12;
+
+    private static final int ENCODED_BYTES = 8 * Float.BYTES;
 
     /** Encodes the report of a node that cannot start queries. */
     public static byte[] encodeNotReady() {
@@ -60,31 +52,27 @@ public record LoadReport(
                         input.getFloat(),
                         input.getFloat(),
                         input.getFloat(),
-                        input.getFloat(),
-                        input.getFloat(),
                         new Load(input.getFloat(), input.getFloat()),
                         new Load(input.getFloat(), input.getFloat()));
     }
 
-    /** Returns the mean work and used burst of {@code reports}, which must not be empty, and the median of the rest. */
-    static LoadReport summarizeReports(List<LoadReport> reports) {
+    /** Returns the mean of {@code reports}, which must not be empty, with each delay capped. */
+    static LoadReport average(List<LoadReport> reports) {
         return new LoadReport(
-                computeMedian(reports, LoadReport::utilization),
-                computeMedian(reports, LoadReport::delaySeconds),
-                computeMedian(reports, LoadReport::blockingDelaySeconds),
-                computeMedian(reports, LoadReport::lastingDelaySeconds),
-                computeMedian(reports, LoadReport::windowSize),
+                averageField(reports, LoadReport::utilization),
+                averageField(
+                        reports,
+                        report -> Math.min(report.delaySeconds, MAX_DELAY_TO_TARGET * WorkWindow.TARGET_DELAY_SECONDS)),
+                averageField(reports, LoadReport::windowSize),
                 averageField(reports, LoadReport::usedBurst),
-                summarizeLoad(reports, false),
-                summarizeLoad(reports, true));
+                averageLoad(reports, false),
+                averageLoad(reports, true));
     }
 
     public byte[] encodeBytes() {
         return ByteBuffer.allocate(ENCODED_BYTES)
                 .putFloat(utilization)
                 .putFloat(delaySeconds)
-                .putFloat(blockingDelaySeconds)
-                .putFloat(lastingDelaySeconds)
                 .putFloat(windowSize)
                 .putFloat(usedBurst)
                 .putFloat(foreground.work)
@@ -98,14 +86,10 @@ public record LoadReport(
         return isBackground ? background : foreground;
     }
 
-    private static Load summarizeLoad(List<LoadReport> reports, boolean isBackground) {
+    private static Load averageLoad(List<LoadReport> reports, boolean isBackground) {
         return new Load(
                 averageField(reports, report -> report.getLoad(isBackground).work),
-                computeMedian(reports, report -> report.getLoad(isBackground).pressure));
-    }
-
-    private static float computeMedian(List<LoadReport> reports, ToDoubleFunction<LoadReport> field) {
-        return (float) Medians.computeLowerMedian(reports.stream().mapToDouble(field));
+                averageField(reports, report -> report.getLoad(isBackground).pressure));
     }
 
     private static float averageField(List<LoadReport> reports, ToDoubleFunction<LoadReport> field) {

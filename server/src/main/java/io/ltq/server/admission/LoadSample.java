@@ -4,9 +4,7 @@ package io.ltq.server.admission;
  * The state of this node's resources at the end of a sampling interval.
  *
  * @param utilization the used share of the CPU available to this node
- * @param compilationShare the part of this process's recent CPU time that its JIT compilers used
  * @param delaySeconds the standing delay of the longest queue
- * @param blockingDelaySeconds the same with less weight on background requests, whose wait delays only the end of a query
  * @param memoryUtilization the used share of the memory for running queries
  * @param poolDelayedQueryCount see {@link LoadSources#poolDelayedQueryCount}
  * @param hasPoolBacklog whether {@link LoadSources#backlogExtent} reports any backlog
@@ -15,9 +13,7 @@ package io.ltq.server.admission;
 record LoadSample(
         double intervalSeconds,
         double utilization,
-        double compilationShare,
         double delaySeconds,
-        double blockingDelaySeconds,
         double memoryUtilization,
         int poolDelayedQueryCount,
         boolean hasPoolBacklog,

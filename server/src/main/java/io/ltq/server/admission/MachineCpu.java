@@ -20,44 +20,31 @@ final class MachineCpu {
 
     private static final int IDLE_COLUMN = 3;
     private static final int IO_WAIT_COLUMN = 4;
-    private static final int STEAL_COLUMN = 7;
     private static final String AFFINITY_PREFIX = "Cpus_allowed_list:";
-
-    /** The parts of the cores' time in which they ran anything, and in which the hypervisor withheld them. */
-    record Shares(double running, double stolen) {}
 
     private final Path statFile;
     private final Set<String> coreNames;
     private long lastTotalTicks;
     private long lastIdleTicks;
-    private long lastStolenTicks;
 
     MachineCpu(Path procDirectory) {
         statFile = procDirectory.resolve("stat");
         coreNames = readCoreNames(procDirectory.resolve("self/status"));
     }
 
-    /** Returns the shares since the previous call, which are 0 on a system without the files. */
-    Shares sampleShares() {
+    /** Returns the busy share since the previous call, or 0 on a system without the files. */
+    double sampleUtilization() {
         long totalTicks = 0;
         long idleTicks = 0;
-        long stolenTicks = 0;
         for (long[] ticks : readCoreTicks()) {
             totalTicks += Arrays.stream(ticks).sum();
             idleTicks += ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN];
-            stolenTicks += ticks[STEAL_COLUMN];
         }
         long elapsedTicks = totalTicks - lastTotalTicks;
         long elapsedIdleTicks = idleTicks - lastIdleTicks;
-        long elapsedStolenTicks = stolenTicks - lastStolenTicks;
-        lastStolenTicks = stolenTicks;
         lastTotalTicks = totalTicks;
         lastIdleTicks = idleTicks;
-        return elapsedTicks <= 0
-                ? new Shares(0, 0)
-                : new Shares(
-                        (double) (elapsedTicks - elapsedIdleTicks - elapsedStolenTicks) / elapsedTicks,
-                        (double) elapsedStolenTicks / elapsedTicks);
+        return elapsedTicks <= 0 ? 0 : 1 - (double) elapsedIdleTicks / elapsedTicks;
     }
 
     private List<long[]> readCoreTicks() {

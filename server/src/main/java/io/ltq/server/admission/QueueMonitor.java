@@ -1,6 +1,5 @@
 package io.ltq.server.admission;
 
-import io.ltq.cluster.membership.balance.Medians;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
@@ -27,11 +26,6 @@ final class QueueMonitor {
      * one slice of each, and not the seconds of parsing behind it. Two such queries per loop keep the threads busy.
      */
     private static final double SECONDS_PER_QUERY_AWAITING_PARSER = WorkWindow.TARGET_DELAY_SECONDS / 2;
-
-    private static final String REQUESTS_QUEUE = "requests";
-
-    /** That queue counts a fifth of the wait of background requests. The end of a query can bear about 3 s of it. */
-    private static final double BLOCKING_SHARE_OF_REQUESTS = 1.0 / 3;
 
     private record Queue(DoubleSupplier sampler, DelayFilter filter) {}
 
@@ -79,13 +73,14 @@ final class QueueMonitor {
                         executors.stream()
                                 .<DoubleSupplier>map(executor -> createProbe(executor)::sampleDelaySeconds)
                                 .toList()));
-        // The delay of a few paths is that of their peers, not of this node.
         addQueue(
                 "peers",
-                () -> Medians.computeLowerMedian(
-                                sources.peerLoads().get().values().stream().mapToDouble(PeerLoad::queueingDelayNanos))
+                () -> sources.peerLoads().get().values().stream()
+                                .mapToLong(PeerLoad::queueingDelayNanos)
+                                .average()
+                                .orElse(0)
                         / 1e9);
-        addQueue(REQUESTS_QUEUE, () -> sources.backlogDelayNanos().getAsLong() / 1e9);
+        addQueue("requests", () -> sources.backlogDelayNanos().getAsLong() / 1e9);
         parserWaitSampledAtNanos = nanoClock.getAsLong();
         addQueue(
                 "bodies", () -> sampleBodyDelaySeconds(sources.parserWaitNanos().getAsLong()));
@@ -108,15 +103,6 @@ final class QueueMonitor {
         queryLoops.forEach(
                 loop -> loop.recentQueryCount *= Math.exp(-intervalSeconds / AdmissionPolicy.FLIGHT_SECONDS));
         return maxDelaySeconds;
-    }
-
-    /** See {@link LoadSample#blockingDelaySeconds}. */
-    synchronized double getBlockingDelaySeconds() {
-        return queues.entrySet().stream()
-                .mapToDouble(entry -> entry.getValue().filter().getDelaySeconds()
-                        * (entry.getKey().equals(REQUESTS_QUEUE) ? BLOCKING_SHARE_OF_REQUESTS : 1))
-                .max()
-                .orElseThrow();
     }
 
     /** Returns the mean number of queries whose bodies waited for a thread in the latest sampling interval. */

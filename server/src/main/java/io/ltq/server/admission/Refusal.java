@@ -3,7 +3,6 @@ package io.ltq.server.admission;
 /** Why a new query gets {@code busy}. */
 public enum Refusal {
     CAPACITY("the cluster has no capacity for another query now"),
-    SLOW_NODE("one node is far behind with its requests, and every query needs every node"),
     NO_SPARE_CAPACITY(
             "the cluster has no spare capacity now, which a query needs if it is a batch query, very large, of a new template, or one of many of its user"),
     COMPUTATION("the node has no capacity for another compute-bound query now"),

@@ -48,34 +48,6 @@ class AdmissionPolicyTest {
         assertThat(tryAdmitQuery("bob")).isNotNull();
     }
 
-    @ParameterizedTest
-    @CsvSource({"0.6, 0.1, 0.035, false", "0.6, 0.1, 0.1, true", "0.9, 0.1, 0.035, true"})
-    void shrinksTheWindowForABackgroundBacklogOnlyWithLittleIdleCpuTime(
-            double utilization, double delaySeconds, double blockingDelaySeconds, boolean expectedShrunk) {
-        runHomepage();
-        float initialSize = policy.createReport().windowSize();
-        IntStream.range(0, 2).forEach(index -> policy.admitQuery(createSubmission("user-" + index)));
-        LoadSample sample = new LoadSample(0.1, utilization, 0, delaySeconds, blockingDelaySeconds, 0, 0, false, 0);
-
-        IntStream.range(0, 100).forEach(index -> policy.recordSample(sample, List.of()));
-
-        assertThat(policy.createReport().windowSize() < initialSize).isEqualTo(expectedShrunk);
-    }
-
-    @ParameterizedTest
-    @ValueSource(doubles = {0, 0.4})
-    void growsAUsedWindowWhileOtherWorkSaturatesTheCpuWithoutAQueue(double compilationShare) {
-        runHomepage();
-        float initialSize = policy.createReport().windowSize();
-        IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("user-" + index)));
-
-        IntStream.range(0, 200)
-                .forEach(index -> policy.recordSample(
-                        new LoadSample(0.1, 1, compilationShare, 0.001, 0.001, 0, 0, false, 0), List.of()));
-
-        assertThat(policy.createReport().windowSize()).isGreaterThan(2 * initialSize);
-    }
-
     @Test
     void keepsWindowWhileMemoryCausesRefusals() {
         float initialSize = policy.createReport().windowSize();
@@ -86,16 +58,15 @@ class AdmissionPolicyTest {
     @Test
     void boundsWindowThatPeerReports() {
         float initialSize = policy.createReport().windowSize();
-        LoadReport report = new LoadReport(0, 0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
+        LoadReport report = new LoadReport(0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
-                .forEach(index ->
-                        policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, 0, 0, false, 0), List.of(report)));
+                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false, 0), List.of(report)));
         assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);
     }
 
     @Test
     void reportsValidLoadAfterEmptyInterval() {
-        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, 0, 0, false, 0), List.of());
+        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false, 0), List.of());
         recordSample(0.1, 0, 0);
         assertThat(LoadReport.decodeBytes(policy.createReport().encodeBytes())).isNotNull();
     }
@@ -108,7 +79,7 @@ class AdmissionPolicyTest {
         IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("alice")));
         assertThat(hasRoom(createSubmission("alice"))).isTrue();
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, true, 0), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true, 0), List.of());
 
         assertThat(policy.findRefusal(createSubmission("alice"))).isEqualTo(Refusal.NO_SPARE_CAPACITY);
         assertThat(hasRoom(createSubmission("bob"))).isTrue();
@@ -223,7 +194,7 @@ class AdmissionPolicyTest {
             policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, 0.01));
         }
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, false, waitingCount), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, waitingCount), List.of());
 
         assertThat(policy.findRefusal(createSubmission("carol"))).isEqualTo(expectedRefusal);
     }
@@ -403,7 +374,7 @@ class AdmissionPolicyTest {
 
     @Test
     void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
-        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, 0, 0, false, 0);
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false, 0);
         AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
         policy.recordSample(sample, List.of(peer.createReport()));
         assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
@@ -429,7 +400,7 @@ class AdmissionPolicyTest {
         runQuery("first", QueryUsage.NONE);
         IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
 
-        policy.recordSample(new LoadSample(20, 0.1, 0, 0, 0, 0, poolDelayedQueryCount, false, 0), List.of());
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false, 0), List.of());
 
         assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
     }
@@ -440,7 +411,7 @@ class AdmissionPolicyTest {
         double initialRate = limited.getWindowRate();
 
         IntStream.range(0, 100)
-                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, 0, false, 0), List.of()));
+                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, 0), List.of()));
 
         assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
@@ -559,9 +530,7 @@ class AdmissionPolicyTest {
     }
 
     private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
-        policy.recordSample(
-                new LoadSample(0.1, utilization, 0, delaySeconds, delaySeconds, memoryUtilization, 0, false, 0),
-                List.of());
+        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false, 0), List.of());
     }
 
     private static Submission createSubmission(String user) {

@@ -9,14 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadReportTest {
     private final LoadReport report = new LoadReport(
-            0.5f,
-            0.4f,
-            0.3f,
-            0.2f,
-            30_000,
-            0.5f,
-            new LoadReport.Load(9_000, 0.25f),
-            new LoadReport.Load(12_000, 0.75f));
+            0.5f, 0.004f, 30_000, 0.5f, new LoadReport.Load(9_000, 0.25f), new LoadReport.Load(12_000, 0.75f));
 
     @ParameterizedTest
     @ValueSource(floats = {Float.NaN, Float.POSITIVE_INFINITY, -1})

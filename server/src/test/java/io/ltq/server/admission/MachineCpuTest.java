@@ -15,9 +15,9 @@ class MachineCpuTest {
         Files.writeString(
                 Files.createDirectory(directory.resolve("self")).resolve("status"), "Cpus_allowed_list:\t0,2-3\n");
         MachineCpu cpu = new MachineCpu(directory);
-        assertThat(cpu.sampleShares()).isEqualTo(new MachineCpu.Shares(0, 0));
+        assertThat(cpu.sampleUtilization()).isZero();
         Files.writeString(file, "cpu0 0 0 0 1000 0 0 0 0 0 0\n");
-        assertThat(cpu.sampleShares()).isEqualTo(new MachineCpu.Shares(0, 0));
+        assertThat(cpu.sampleUtilization()).isZero();
         Files.writeString(file, """
                 cpu  540 0 10 1020 5 0 15 10 7 0
                 cpu0 40 0 0 1020 0 0 0 0 7 0
@@ -26,14 +26,6 @@ class MachineCpuTest {
                 cpu3 0 0 0 0 0 0 15 10 0 0
                 intr 12
                 """);
-        assertThat(cpu.sampleShares()).isEqualTo(new MachineCpu.Shares(0.65, 0.1));
-    }
-
-    @Test
-    void reportsANodeThatLosesHalfOfItsCoresAsBusierThanOneThatLosesNone() {
-        assertThat(CpuMonitor.computeUtilization(0.25, new MachineCpu.Shares(0.5, 0.5)))
-                .isOne();
-        assertThat(CpuMonitor.computeUtilization(0.4, new MachineCpu.Shares(0.65, 0)))
-                .isEqualTo(0.65);
+        assertThat(cpu.sampleUtilization()).isEqualTo(0.75);
     }
 }

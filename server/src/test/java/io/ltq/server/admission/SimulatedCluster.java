@@ -76,14 +76,11 @@ final class SimulatedCluster {
             executedCounts[index] = nodes.get(index).advanceQueries(meanDelaySeconds);
             totalCount += executedCounts[index];
         }
-        double totalWeight =
-                nodes.stream().mapToDouble(node -> node.ownerWeight).sum();
         for (int index = 0; index < nodes.size(); index++) {
             List<LoadReport> peerReports = peersByNodeIndex.get(index).stream()
                     .map(peer -> peer.receivedReport)
                     .toList();
-            SimulatedNode node = nodes.get(index);
-            node.processDocuments(executedCounts[index], totalCount * node.ownerWeight / totalWeight, peerReports);
+            nodes.get(index).processDocuments(executedCounts[index], totalCount / nodes.size(), peerReports);
         }
     }
 }

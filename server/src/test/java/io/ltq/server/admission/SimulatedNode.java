@@ -17,25 +17,18 @@ final class SimulatedNode {
     private static final double EXECUTOR_SECONDS_PER_DOCUMENT = 20e-6;
     private static final double OWNER_SECONDS_PER_DOCUMENT = 30e-6;
     private static final double TASK_SECONDS = 0.003;
-    private static final double STOLEN_BURST_SECONDS = 0.06;
     private static final double PAUSE_SECONDS = 0.13;
 
     /** How often per second of its schedule a query waits for its executor, and as often for an owner. */
     private static final int WAITS_PER_SECOND = 6;
 
-    AdmissionPolicy policy;
+    final AdmissionPolicy policy;
 
     /** The report that peers see, which is up to three steps old. */
     LoadReport receivedReport;
 
     /** The part of the delay that does not depend on the load. */
     double jitterSeconds;
-
-    /** The cores that the host takes. It does so in bursts, which delay tasks also while other cores are idle. */
-    double stolenCores;
-
-    /** This node's part of all fetches, relative to the others'. */
-    double ownerWeight = 1;
 
     double speed;
     double meanPauseIntervalSeconds = 10;
@@ -56,13 +49,6 @@ final class SimulatedNode {
         sentReport = policy.createReport();
         receivedReport = sentReport;
         stepCount = random.nextInt(2);
-    }
-
-    /** Replaces the process with one that has no queries and no history. */
-    void restartProcess() {
-        policy = new AdmissionPolicy(CORE_COUNT, 2, 1);
-        policy.addTemplate(new Submission("", 0, 0, 0), new QueryTemplate(1, QueryTemplate.MAX_LINK_DEPTH));
-        queries.clear();
     }
 
     boolean submitQuery(SimulatedClient client, Submission submission, int documentCount) {
@@ -94,7 +80,7 @@ final class SimulatedNode {
 
     /** Spends one step's CPU on the documents of both roles, and lets the policy sample the result. */
     void processDocuments(double executedCount, double ownedCount, List<LoadReport> peerReports) {
-        double cpuSeconds = (OVERHEAD_CORES + stolenCores) * STEP_SECONDS
+        double cpuSeconds = OVERHEAD_CORES * STEP_SECONDS
                 + EXECUTOR_SECONDS_PER_DOCUMENT * executedCount / speed
                 + OWNER_SECONDS_PER_DOCUMENT * ownedCount / speed;
         boolean isPaused = random.nextDouble() < STEP_SECONDS / meanPauseIntervalSeconds;
@@ -102,22 +88,11 @@ final class SimulatedNode {
         double utilization = Math.min(1, demandSeconds / STEP_SECONDS);
         unprocessedSeconds = Math.max(0, demandSeconds - STEP_SECONDS);
         delaySeconds = jitterSeconds
-                + (stolenCores > 0 ? random.nextExponential() * STOLEN_BURST_SECONDS * stolenCores / CORE_COUNT : 0)
                 + unprocessedSeconds
                 + random.nextDouble(0.5, 1.5) * TASK_SECONDS * utilization / Math.max(0.1, 1 - utilization);
         delayFilter.addSample(delaySeconds);
         policy.recordSample(
-                new LoadSample(
-                        STEP_SECONDS,
-                        utilization,
-                        0,
-                        delayFilter.getDelaySeconds(),
-                        delayFilter.getDelaySeconds(),
-                        0,
-                        0,
-                        false,
-                        0),
-                peerReports);
+                new LoadSample(STEP_SECONDS, utilization, delayFilter.getDelaySeconds(), 0, 0, false, 0), peerReports);
         receivedReport = sentReport;
         if (stepCount++ % 2 == 0) {
             sentReport = policy.createReport();
