@@ -1,5 +1,7 @@
 # Admission by the median node
 
+**This design was reverted,** after [sixty machines](where-the-time-goes-median-admission.md#admission) showed the weakness described under [Real processes](#real-processes). Commits c32376c0 and c84339b1 have the code and its tests; "now" below means those.
+
 ## Problem
 The [window](admission-window.md) followed the mean delay and the slowest node. On 60 virtual machines it refused 15% with 1.2 of 4 cores idle, and its rate swung between 195 and 420 a second.
 On 20, at 133 a second, it refused 6.2% with 1.39 cores idle. Those refusals came in bursts of 5-20 s after stalls of one host, while the window was large enough in between.

@@ -27,6 +27,8 @@ because the successor waits for the failing pods again. That, not routing, is mo
 
 ## Slow and new nodes
 
+These rules were reverted with [the median-driven admission](admission-median.md); the first row of the table applies.
+
 Clients choose nodes at random. On 60 virtual machines, one node that lost 1.37 cores received 14 of 104 late first results. But on 20, a forward took 34 ms at the median and 223 ms at p99,
 and forwarded queries were late 2.7 times as often as the others. So a node now forwards for fewer reasons than before, and for one new one.
 
