@@ -63,4 +63,4 @@ Two further runs of the last script, with JDK 17 on a machine that was loaded th
 got `unavailable`; the cause was not traced. In every run, admission refused most queries, so the consumers did not all reach their maxima together. `MemoryPoolTest` covers that case without a heap.
 
 A fourth run logged the collector. Working memory reached 278 MiB and the caches' limit fell to 76. Full or degenerated collections left 326-365 MiB, which agrees with the
-accounts, but the longest paused a node for 0.7-0.9 s. So a full pool is survivable on a small heap and starved cores, and not free. A lower share than 70% was not tried.
+accounts, but the longest paused a node for 0.7-0.9 s. So a full pool is not free on a small heap and starved cores, and [a later run exhausted the heap](bugs/full-pool-exhausts-small-heap.md). A lower share than 70% was not tried.
