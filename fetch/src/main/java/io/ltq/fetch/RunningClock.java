@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 
 import io.ltq.engine.spi.TimeSource;
@@ -22,6 +23,7 @@ public final class RunningClock {
     private long stalledNanos;
     private long lastTickNanos;
     private long drainedNanos;
+    private long lastPauseNanos = -1;
 
     public RunningClock(TimeSource timeSource) {
         this.timeSource = timeSource;
@@ -35,6 +37,9 @@ public final class RunningClock {
         long advanceNanos = Math.min(gapNanos, lastTickNanos + MAX_GAP_NANOS - runningNanos);
         runningNanos += advanceNanos;
         stalledNanos += gapNanos - advanceNanos;
+        if (gapNanos - advanceNanos >= LATE_NANOS) {
+            lastPauseNanos = runningNanos;
+        }
         return runningNanos;
     }
 
@@ -57,6 +62,11 @@ public final class RunningClock {
     /** Returns the running time at the last update. */
     public long getNanos() {
         return runningNanos;
+    }
+
+    /** Returns the running time of the last stall of {@link FetchTimes#LATE_NANOS} or more, or -1. */
+    public long getLastPauseNanos() {
+        return lastPauseNanos;
     }
 
     /** Returns the total length of the stalls before the last update. */

@@ -37,6 +37,9 @@ abstract class SentRequest implements Exchange.Handle {
     /** The bound that applies once this is no longer held. */
     private long withheldArrivalNanos;
 
+    /** From when the lack of a response is evidence against the origin's backend. */
+    private long backendSilenceStartNanos;
+
     SentRequest(Exchange exchange, Connection connection) {
         this.exchange = exchange;
         this.connection = connection;
@@ -133,8 +136,17 @@ abstract class SentRequest implements Exchange.Handle {
             return false;
         }
         held = true;
+        backendSilenceStartNanos = sentNanos;
         connection.client.getUnansweredRequests(exchange.getRules()).addRequest(this);
         return true;
+    }
+
+    /** Tells the exchange of this held request. The backend may have recovered during a pause of this process, so that restarts the silence. */
+    void reportBackendSilence(long nowNanos) {
+        if (backendSilenceStartNanos < connection.client.clock.getLastPauseNanos()) {
+            backendSilenceStartNanos = nowNanos;
+        }
+        exchange.onBackendSilence(nowNanos - backendSilenceStartNanos);
     }
 
     /** Returns whether this process may have been cut off since the write, so that a response may have been lost. */

@@ -46,7 +46,7 @@ final class UnansweredRequests {
     /** Returns whether any request still awaits evidence. */
     boolean reviewRequests(long nowNanos) {
         releaseRequests(request -> nowNanos - request.sentNanos >= MAX_SERVER_PAUSE_NANOS || request.precedesOutage());
-        requests.forEach(request -> request.exchange.onBackendSilence(nowNanos - request.sentNanos));
+        requests.forEach(request -> request.reportBackendSilence(nowNanos));
         return !requests.isEmpty();
     }
 

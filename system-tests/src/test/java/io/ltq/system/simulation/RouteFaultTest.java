@@ -178,6 +178,25 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    /** The hung requests use up the transit limit, so the last one waits until a probe has shown that the server reads. */
+    @Test
+    void skipsNoPodForRequestsThatHungBeforeAPauseOfTheFetcher() {
+        grant = new PermitGrant(10, 7);
+        PodFetcher fetcher = startFetcher(false);
+        server.hangRequests(ofSeconds(1));
+        for (int index = 0; index < grant.maxInTransitCount(); index++) {
+            requestDocument(fetcher, "hung" + index);
+        }
+        simulation.runFor(ofMillis(500));
+        process.pauseFor(ofSeconds(15));
+        simulation.runFor(ofSeconds(16));
+        results.clear();
+
+        requestDocument(fetcher, "document");
+
+        assertAllAnswered();
+    }
+
     private void fillTaskQueue() {
         process.setSlowdownFactor(100);
         for (int index = 0; index < 300; index++) {
