@@ -149,6 +149,11 @@ final class FetchLoop implements SchedulerHost {
         return Math.max(foregroundInbox.getDelayNanos(), backgroundInbox.getDelayNanos() / BACKGROUND_DELAY_DIVISOR);
     }
 
+    /** Returns {@link RunningClock#getLagNanos}. Thread-safe. */
+    long getLagNanos(long nowNanos) {
+        return clock.getLagNanos(nowNanos);
+    }
+
     /** Thread-safe. */
     CompletableFuture<Void> stopUnauthorizedSends() {
         return CompletableFuture.runAsync(

@@ -46,7 +46,7 @@ public final class FetchTimes {
     /** For how long what a server can change without notice is relied on: an address, an idle connection, a document's visibility. */
     public static final long HINT_LIFETIME_NANOS = SECONDS.toNanos(30);
 
-    /** Slow paths and pool delays (connections, body buffers) can last indefinitely, so each extends a query's deadline by at most this. */
+    /** Slow paths, lagging event loops and pool delays (connections, body buffers) can last indefinitely, so each extends a query's deadline by at most this. */
     public static final long MAX_EXTENSION_NANOS = SECONDS.toNanos(60);
 
     private FetchTimes() {}

@@ -32,6 +32,15 @@ final class LoopRouter {
         return loops;
     }
 
+    /** Returns the longest {@link FetchLoop#getLagNanos}. */
+    long getMaxLagNanos(long nowNanos) {
+        long maxLagNanos = 0;
+        for (int index = 0; index < loops.size(); index++) {
+            maxLagNanos = Math.max(maxLagNanos, loops.get(index).getLagNanos(nowNanos));
+        }
+        return maxLagNanos;
+    }
+
     PodLocator getLocator() {
         return getRouting().locator();
     }

@@ -64,9 +64,15 @@ final class PodSession implements FetchSession {
         outbox.flushWaiters();
     }
 
+    /** An event loop that lags cannot report that itself, so its lag is counted here, for as long as the caller polls. */
     @Override
     public long getFaultDelayNanos() {
-        return requester.wasFaultDelayed() ? requester.getFaultDelayNanos(timeSource.getNanos()) : 0;
+        long nowNanos = timeSource.getNanos();
+        long lagNanos = router.getMaxLagNanos(nowNanos);
+        if (lagNanos >= FetchTimes.LATE_NANOS) {
+            requester.recordLoopLag(lagNanos, nowNanos);
+        }
+        return requester.wasFaultDelayed() ? requester.getFaultDelayNanos(nowNanos) : 0;
     }
 
     @Override

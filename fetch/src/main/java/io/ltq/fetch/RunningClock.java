@@ -24,10 +24,13 @@ public final class RunningClock {
     private long lastTickNanos;
     private long drainedNanos;
     private long lastPauseNanos = -1;
+    private boolean isMarkQueued;
+    private volatile long drainedMonotonicNanos;
 
     public RunningClock(TimeSource timeSource) {
         this.timeSource = timeSource;
         monotonicNanos = timeSource.getNanos();
+        drainedMonotonicNanos = monotonicNanos;
     }
 
     /** Reads the time source and returns the running time. */
@@ -48,10 +51,24 @@ public final class RunningClock {
         lastTickNanos = updateTime();
     }
 
-    /** Advances {@link #getDrainedNanos} to the current time once {@code eventLoop} has run what it has queued now. */
+    /** Advances {@link #getDrainedNanos} to the current time once {@code eventLoop} has run what it has queued now. One mark is queued at a time. */
     void markQueue(Executor eventLoop) {
+        if (isMarkQueued) {
+            return;
+        }
+        isMarkQueued = true;
         long markNanos = runningNanos;
-        eventLoop.execute(() -> drainedNanos = markNanos);
+        long monotonicMarkNanos = monotonicNanos;
+        eventLoop.execute(() -> {
+            isMarkQueued = false;
+            drainedNanos = markNanos;
+            drainedMonotonicNanos = monotonicMarkNanos;
+        });
+    }
+
+    /** Returns how far, stalls included, the loop is behind its events at the monotonic time {@code nowNanos}. Thread-safe. */
+    long getLagNanos(long nowNanos) {
+        return nowNanos - drainedMonotonicNanos;
     }
 
     /** Returns until when the loop has handled its events. Timers overtake those, so a server's silence is known only until then. */

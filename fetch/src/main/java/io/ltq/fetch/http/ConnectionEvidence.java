@@ -22,6 +22,16 @@ abstract class ConnectionEvidence extends Evidence {
     /** Returns a time until which nothing was lost that the response to {@code request} would have to wait for. */
     abstract long getDeliveredUntilNanos(SentRequest request);
 
+    /** Returns whether this connection is silent although the server's process reacts on another. */
+    boolean isStalledAlone() {
+        return false;
+    }
+
+    /** Returns whether {@link #isStalledAlone} is being tested, which a request with {@code timeoutNanos} must await. */
+    boolean isStallCheckPending(long timeoutNanos) {
+        return false;
+    }
+
     /** Returns whether confirmations come from the server's process, rather than from its kernel. */
     abstract boolean isConfirmedByProcess();
 

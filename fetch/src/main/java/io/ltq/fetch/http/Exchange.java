@@ -93,6 +93,9 @@ public interface Exchange {
     /** Reports that the last {@code delayNanos} went into waiting for a connection, a body buffer or a former owner. */
     void onPoolDelay(long delayNanos);
 
+    /** Reports, before the write, that the server's process has reacted after a silence through which the exchange has waited. */
+    void onServerRecovery();
+
     /** Decides, immediately before the socket write, whether the request may be sent. */
     WriteDecision beginWrite(Handle handle);
 

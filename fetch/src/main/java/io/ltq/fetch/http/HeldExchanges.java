@@ -51,6 +51,9 @@ final class HeldExchanges {
             // A server that has just resumed reads the former owner's requests now, and the next owner may add its own.
             boolean wasSilent = nowNanos - startNanos > 2 * FORWARDING_BOUND_NANOS;
             releaseNanos = nowNanos + (wasSilent ? FORWARDING_BOUND_NANOS + WINDOW_NANOS : 0);
+            if (wasSilent) {
+                exchanges.forEach(Exchange::onServerRecovery);
+            }
         }
         List<Exchange> candidates = List.copyOf(exchanges);
         exchanges.clear();

@@ -11,6 +11,9 @@ final class Http1Evidence extends ConnectionEvidence {
     private final long establishedNanos;
     private boolean answered;
 
+    /** When the last response ended, or else when the connection was established. */
+    private long lastEndNanos;
+
     /** Null if the server was known to have accepted this connection when the current request was sent. */
     private AcceptQueueMonitor.@Nullable Entry acceptQueueEntry;
 
@@ -20,6 +23,7 @@ final class Http1Evidence extends ConnectionEvidence {
     Http1Evidence(Connection connection, long establishedNanos) {
         super(connection);
         this.establishedNanos = establishedNanos;
+        lastEndNanos = establishedNanos;
     }
 
     void recordRequest(long sentNanos) {
@@ -52,6 +56,7 @@ final class Http1Evidence extends ConnectionEvidence {
 
     void recordEnd() {
         answered = true;
+        lastEndNanos = connection.client.clock.getNanos();
     }
 
     /** Returns whether the connection has carried a whole response. */
@@ -105,9 +110,10 @@ final class Http1Evidence extends ConnectionEvidence {
         return getSilenceNanos(origin, connection.client.clock);
     }
 
+    /** If the acknowledgement of the previous response was lost, the server's TCP may still be backing off. */
     @Override
     long getDeliveredUntilNanos(SentRequest request) {
-        return request.sentNanos;
+        return lastEndNanos;
     }
 
     @Override

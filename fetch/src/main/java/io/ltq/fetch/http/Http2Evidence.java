@@ -26,6 +26,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private final boolean direct;
     private final Runnable pingWriter;
+    private final ConnectionStallCheck stallCheck;
     private final Prefetcher prefetcher = new Prefetcher();
     /** In the order of writing. A cancelled request stays here, because it may still arrive. */
     private final ArrayDeque<Transfer> unconfirmed = new ArrayDeque<>(4);
@@ -42,11 +43,13 @@ final class Http2Evidence extends ConnectionEvidence {
 
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
     private boolean isSendWindowAwaited;
+    private boolean hasAnswered;
 
     Http2Evidence(Connection connection, boolean direct, Runnable pingWriter) {
         super(connection);
         this.direct = direct;
         this.pingWriter = pingWriter;
+        stallCheck = new ConnectionStallCheck(connection);
         recordReceipt(connection.client.clock.getNanos());
     }
 
@@ -73,6 +76,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     /** Records that the server has sent a frame on the stream of {@code transfer}. */
     void recordAnswer(Transfer transfer, long nowNanos) {
+        hasAnswered = true;
         recordRoundTrip(transfer.sentNanos, nowNanos);
         confirmStreams(transfer.streamId, nowNanos);
     }
@@ -93,6 +97,7 @@ final class Http2Evidence extends ConnectionEvidence {
     void recordPingAck(long nowNanos) {
         if (isReactionDue()) {
             cancelExpectation();
+            stallCheck.cancelProbe();
             recordRoundTrip(pingSentNanos, nowNanos);
             confirmStreams(lastStreamIdBeforePing, nowNanos);
         }
@@ -105,6 +110,7 @@ final class Http2Evidence extends ConnectionEvidence {
     void probeIfOverdue(long nowNanos) {
         if (isReactionDue()) {
             restartSilenceAfterPathStall(nowNanos);
+            checkForStall(nowNanos);
             return;
         }
         if (!hasUnconfirmedRequest(nowNanos - TRANSIT_NANOS)) {
@@ -143,6 +149,7 @@ final class Http2Evidence extends ConnectionEvidence {
     void boundArrivals() {
         unconfirmed.forEach(Transfer::boundArrivalIfEnded);
         unconfirmed.clear();
+        stallCheck.cancelProbe();
     }
 
     @Override
@@ -166,6 +173,7 @@ final class Http2Evidence extends ConnectionEvidence {
         boolean verified = hasRoundTripSince(sinceNanos);
         if (!verified) {
             sendPing(nowNanos);
+            checkForStall(nowNanos);
         }
         return verified;
     }
@@ -189,8 +197,25 @@ final class Http2Evidence extends ConnectionEvidence {
     }
 
     @Override
+    boolean isStalledAlone() {
+        return stallCheck.isStalledAlone();
+    }
+
+    @Override
+    boolean isStallCheckPending(long timeoutNanos) {
+        return stallCheck.isPending(timeoutNanos);
+    }
+
+    @Override
     boolean isConfirmedByProcess() {
         return true;
+    }
+
+    /** A connection that has never answered is not checked, so a request that moves to a new one can time out there. */
+    private void checkForStall(long nowNanos) {
+        if (hasAnswered) {
+            stallCheck.reviewSilence(getSilenceNanos(this, connection.client.clock), nowNanos);
+        }
     }
 
     /** The server's process cannot react before its host has the bytes. This restarts the silence at most once per PING. */

@@ -83,6 +83,7 @@ abstract class SentRequest implements Exchange.Handle {
         }
         // A process without authority may itself be cut off from the network.
         boolean serverSilent = evidence.measureSilenceNanos() >= timeoutNanos
+                && !evidence.isStallCheckPending(timeoutNanos)
                 && exchange.isAuthorized()
                 && !connection.client.congestion.isCongested(nowNanos);
         return serverSilent || overdueNanos >= GRACE_NANOS;
@@ -95,6 +96,7 @@ abstract class SentRequest implements Exchange.Handle {
         // A pod that has begun its response is not stalled, so a failure of any path may explain the missing rest.
         return deliveredUntilNanos < connection.client.lastOwnOutageNanos
                 || deliveredUntilNanos < connection.getEvidence().getPathRecoveryNanos()
+                || connection.getEvidence().isStalledAlone()
                 || (hasHead() && deliveredUntilNanos < connection.client.lastPathFailureNanos);
     }
 

@@ -156,6 +156,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public void onServerRecovery() {
+        handlers.stragglers().recordServerRecovery(this);
+    }
+
+    @Override
     public WriteDecision beginWrite(Handle exchangeHandle) {
         WriteDecision decision = handlers.gate().beginWrite(this, exchangeHandle);
         if (decision == WriteDecision.WRITE) {

@@ -44,6 +44,7 @@ public final class Requester {
     private long faultStartNanos;
     private long endedFaultNanos;
     private long poolDelayNanos;
+    private long loopLagNanos;
 
     /** {@code returnListener}, if present, takes back the unsent requests of shards that another process owns. */
     public Requester(
@@ -117,6 +118,13 @@ public final class Requester {
 
     public synchronized boolean hasPoolDelay() {
         return poolDelayNanos > 0;
+    }
+
+    /** As {@link #recordFaultDelay} for the lag of an event loop, as far as it follows the query's acceptance and has not reached its limit. */
+    public synchronized void recordLoopLag(long lagNanos, long nowNanos) {
+        if (!closed && loopLagNanos < FetchTimes.MAX_EXTENSION_NANOS) {
+            loopLagNanos += recordFaultDelay(Math.min(lagNanos, nowNanos - context.acceptedAtNanos()), nowNanos);
+        }
     }
 
     /** As {@link #recordFaultDelay}, unless the waits in pools have reached their limit. */

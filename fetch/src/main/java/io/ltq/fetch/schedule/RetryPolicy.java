@@ -134,6 +134,7 @@ final class RetryPolicy {
                 request.endRequest(waiter -> retryBystander(waiter, failure.kind(), result));
             case PATH_FAILED ->
                 request.endRequest(waiter -> {
+                    waiter.markSilence();
                     // A retry can join a request that was written during the same outage.
                     if (waiter.joinedAtNanos - request.sentAtNanos > 0) {
                         retryBystander(waiter, failure.kind(), result);

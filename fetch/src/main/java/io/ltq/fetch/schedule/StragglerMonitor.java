@@ -147,6 +147,14 @@ final class StragglerMonitor {
         });
     }
 
+    /** Records that the server has reacted after a silence, through which {@code exchange} was held. */
+    void recordServerRecovery(PodExchange exchange) {
+        exchange.request.forEachWaiter(waiter -> {
+            waiter.markSilence();
+            waiter.recordRecovery(clock.getMonotonicNanos());
+        });
+    }
+
     void recordResponse(PodExchange exchange) {
         exchange.answered = true;
         exchange.request.pod.lastResponseNanos = clock.getNanos();

@@ -83,6 +83,11 @@ public final class Waiter {
     boolean requiresHttp1;
     private boolean counted;
 
+    /** Whether it has outlasted a silence of its server or of the path, from {@link #silentSinceNanos} on the monotonic clock. */
+    private boolean hasMetSilence;
+
+    private long silentSinceNanos;
+
     public Waiter(Requester requester, int requestId, DocumentUrl url, PodLocator locator, FetchPriority priority) {
         this.priority = priority;
         keepsFresh = priority.isNearSeed();
@@ -171,6 +176,24 @@ public final class Waiter {
         long regularNanos = requester.context.deadlineNanos() - joinedAtNanos;
         long extensionNanos = Math.max(0, requester.getExtensionNanos(nowNanos) + Math.min(0, regularNanos));
         return nowNanos + delayNanos - joinedAtNanos <= Math.max(MIN_WAIT_NANOS, regularNanos) + extensionNanos;
+    }
+
+    /** Records that its server, or the path to it, has been silent since its last admission or an earlier one. */
+    void markSilence() {
+        if (!hasMetSilence) {
+            hasMetSilence = true;
+            silentSinceNanos = joinedAtNanos;
+        }
+    }
+
+    /**
+     * Records that its server reacts. Silence beyond the fetch timeout was tolerated because the cause may have been this
+     * node's route, so that part extends the deadline.
+     */
+    void recordRecovery(long nowNanos) {
+        if (hasMetSilence) {
+            requester.recordPoolDelay(nowNanos - silentSinceNanos - getTimeoutNanos(), nowNanos);
+        }
     }
 
     /** Returns the predicates to which its document may be reduced, or null if it needs the body. */

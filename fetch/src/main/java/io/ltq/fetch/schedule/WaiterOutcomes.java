@@ -38,6 +38,9 @@ final class WaiterOutcomes {
 
     void completeWaiter(Waiter waiter, FetchResult result) {
         discardWaiter(waiter);
+        if (!(result instanceof FetchResult.Missed)) {
+            waiter.recordRecovery(clock.getMonotonicNanos());
+        }
         FetchResult reported = waiter.wasRejected && !(result instanceof FetchResult.Fetched)
                 ? REJECTION
                 : waiter.requester.credential != null && waiter.credential == null ? markWithheld(result) : result;

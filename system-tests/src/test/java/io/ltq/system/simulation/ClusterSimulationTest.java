@@ -89,19 +89,6 @@ class ClusterSimulationTest {
                 .anyMatch(counts -> counts.busyCount() > 0);
     }
 
-    /**
-     * An expected failure; see journal/bugs/documents-lost-to-node-faults.md. Any change of timing gives a seed another trace, so
-     * if these pass, search a thousand seeds before concluding that the bug is fixed.
-     */
-    @Test
-    @Tag("slow")
-    void losesWorkingDocumentsInSeedsOfOpenBug() {
-        assertThat(LongStream.of(444, 517, 540, 873)
-                        .mapToObj(seed -> ClusterSimulation.runSeed(seed, Set.of(), FaultInjector::injectFault))
-                        .map(Result::describeViolations))
-                .anyMatch(violations -> violations.contains("degraded: "));
-    }
-
     @Test
     void producesSameTraceForSameSeed() {
         List<Result> results = LongStream.of(0, 1, 0)

@@ -42,6 +42,7 @@ class RouteFaultTest {
     private final List<String> arrivedPaths = new ArrayList<>();
     private PodServer server;
     private boolean cutOff;
+    private boolean hasFormerOwner;
     private PermitGrant grant = PermitGrant.ALL;
 
     @Test
@@ -197,6 +198,80 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    /** The server repeats the first response until 12.8 s, and sends nothing else before that is acknowledged. */
+    @Test
+    void repeatsHttp1RequestThatFollowsAnAcknowledgementLostInAnOutage() {
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(150));
+        cutOff = true;
+        network.dropPackets(path -> path.source().equals(nodeHost), ofSeconds(7));
+        process.pauseFor(ofSeconds(7));
+        simulation.runFor(ofMillis(7100));
+        cutOff = false;
+
+        requestDocument(fetcher, "second");
+
+        assertAllAnswered();
+    }
+
+    /** One late acknowledgement raises the server's retransmission timeout above the fetch timeout, unseen by the fetcher. */
+    @Test
+    void repeatsRequestOfSilentHttp2ConnectionWhileTheServerReactsOnAnother() {
+        PodFetcher fetcher = startFetcher(true);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(150));
+        network.delayPackets(path -> path.source().equals(nodeHost), ofSeconds(5), ofMillis(100));
+        simulation.runFor(ofSeconds(6));
+
+        requestDocument(fetcher, "second");
+        simulation.runFor(ofMillis(100));
+        network.dropPackets(path -> path.target().equals(nodeHost), ofMillis(100));
+
+        assertAllAnswered();
+    }
+
+    @Test
+    void countsLagOfTheEventLoopAsFaultDelayWhileItLasts() {
+        FetchSession session = requestDocument(startFetcher(false), "document");
+        process.setSlowdownFactor(400);
+        for (int index = 0; index < 300; index++) {
+            eventLoop.execute(() -> {});
+        }
+
+        simulation.runFor(ofSeconds(2));
+
+        assertThat(results).noneMatch(CompletableFuture::isDone);
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).isBetween(ofMillis(1900), ofSeconds(2));
+    }
+
+    @Test
+    void countsWaitForAFailedPathBeyondTheFetchTimeoutAsFaultDelay() {
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(400));
+        network.dropPackets(path -> true, ofSeconds(4));
+
+        assertExtendedBeyondFetchTimeout(requestDocument(fetcher, "second"));
+    }
+
+    @Test
+    void countsHoldAtAServerThatResumesBeyondTheFetchTimeoutAsFaultDelay() {
+        hasFormerOwner = true;
+        PodFetcher fetcher = startFetcher(false);
+        server.getProcess().pauseFor(ofSeconds(5));
+
+        assertExtendedBeyondFetchTimeout(requestDocument(fetcher, "document"));
+    }
+
+    /** Asserts that the request that {@code session} has just made costs its query one fetch timeout. */
+    private void assertExtendedBeyondFetchTimeout(FetchSession session) {
+        long startNanos = simulation.getNanos();
+        assertAllAnswered();
+        assertThat(Duration.ofNanos(simulation.getNanos() - startNanos - session.getFaultDelayNanos()))
+                .isBetween(ofSeconds(3), ofMillis(3300));
+    }
+
     private void fillTaskQueue() {
         process.setSlowdownFactor(100);
         for (int index = 0; index < 300; index++) {
@@ -230,6 +305,16 @@ class RouteFaultTest {
             @Override
             public boolean mayBeCutOff() {
                 return cutOff;
+            }
+
+            @Override
+            public boolean hasFormerOwners(long nowNanos) {
+                return hasFormerOwner;
+            }
+
+            @Override
+            public int countFormerRequests(int shard, long sinceNanos) {
+                return hasFormerOwner ? 1 : 0;
             }
         };
         return process.runMain(() -> new PodFetcher(FetchConfig.DEFAULT, () -> policy, authority, eventLoop, process));
