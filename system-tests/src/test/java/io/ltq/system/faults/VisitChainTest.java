@@ -16,6 +16,7 @@ import io.ltq.simulator.world.QueryShape;
 import io.ltq.simulator.world.Variant;
 import io.ltq.simulator.world.Workload;
 import io.ltq.simulator.world.WorldSettings;
+import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Deployment;
 import io.ltq.system.harness.PromiseAssertions;
 import java.nio.file.Path;
@@ -39,6 +40,7 @@ class VisitChainTest {
             .withFollowLimit(20);
     private static final int VISIT_COUNT = 6;
     private static final int FIRST_VIEWER = 30_000;
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(90);
 
     private final List<QueryRecord> records = new CopyOnWriteArrayList<>();
     private final List<VisitStep> steps = new CopyOnWriteArrayList<>();
@@ -114,16 +116,29 @@ class VisitChainTest {
                         System.currentTimeMillis() + 500L * index,
                         createRequest(deployment, viewer));
                 visits.add(threads.submit(() -> {
-                    new Visit(context, deployment.createClient(viewer), opening, true).runVisit(viewer % 2 == 1);
+                    new Visit(context, createRetryingClient(deployment, viewer), opening, true)
+                            .runVisit(viewer % 2 == 1);
                     return null;
                 }));
             }
             for (Future<?> visit : visits) {
                 visit.get();
             }
+            assertThat(records).extracting(QueryRecord::failure).containsOnlyNulls();
         } finally {
             threads.shutdownNow();
         }
+    }
+
+    /** Retries after {@code busy}. Cold nodes on shared cores refuse the first queries of a template, which would end a visit. */
+    private static LtqClient createRetryingClient(Deployment deployment, int viewer) {
+        return LtqClient.newBuilder(deployment.cluster().getNodes().stream()
+                        .map(ClusterProcess::getUrl)
+                        .toList())
+                .setRetryTimeout(RETRY_TIMEOUT)
+                .setBusyTimeout(RETRY_TIMEOUT)
+                .build()
+                .withTokenSupplier(() -> deployment.getToken(viewer));
     }
 
     private QueryRecord recordQuery(
