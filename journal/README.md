@@ -94,6 +94,7 @@ are less strict than they once were.
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
 - [A mesh for hundreds of nodes](mesh.md)
+- [Larger nodes, more nodes and 20 million pods](ten-times-the-users.md)
 - [What an idle node costs](idle-cost.md)
 - [Origin affinity](origin-affinity.md)
 - [Moving shards away from slow nodes](shard-balancing.md)
@@ -124,6 +125,7 @@ are less strict than they once were.
 - [Expiring results on time](retention.md)
 - [The cost of log maintenance in a large cluster](log-maintenance-cost.md)
 - [Placing logs and keys by zone](zones.md)
+- [A zone's loss on sixty machines](zones-at-full-size.md)
 - [Running under an orchestrator](kubernetes.md)
 
 ## Sign-in, the API and its clients

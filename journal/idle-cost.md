@@ -58,4 +58,4 @@ Most of that code runs too rarely to be compiled. The pacer's timer has no optio
 ## What still grows
 
 Each connection keeps a timer at 10 Hz, and the reports of all peers are decoded ten times a second. Neither adds a wake-up.
-No cluster of 240 real nodes has been measured since.
+[240 real nodes](ten-times-the-users.md#240-nodes) have been measured since.
