@@ -76,7 +76,13 @@ final class ApiLayer {
         server = resources.addResource(new ApiServer(config.api(), ConnectionLimiter.Limits.ofProcess(), registry));
         forwarder = new Forwarder(server.getVertx(), membership, config.api().certificates());
         keys = resources.addResource(new KeyRegistry(
-                config.keyDirectory(), config.retention(), membership, forwarder, logStore::selectStoredIds, time));
+                config.keyDirectory(),
+                config.retention(),
+                membership,
+                forwarder,
+                engineLayer.fetcher,
+                logStore::selectStoredIds,
+                time));
         readiness = new Readiness(membership, logWritable, keys::hasCaughtUp);
         keys.refuseRequestsWhile(readiness::isPartitioned);
         admission = resources.addResource(

@@ -41,6 +41,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +74,7 @@ final class TestCluster implements AutoCloseable {
 
     final Set<String> renewedQueryIds = ConcurrentHashMap.newKeySet();
     private final Map<Member, Path> keyDirectories = new ConcurrentHashMap<>();
+    private final Map<Member, Function<byte[], CompletableFuture<byte[]>>> callHandlers = new ConcurrentHashMap<>();
     private final ResourceStack resources = new ResourceStack();
     final FakeIssuer issuer = resources.addResource(new FakeIssuer());
     volatile Executor authWorkers = Runnable::run;
@@ -134,7 +136,13 @@ final class TestCluster implements AutoCloseable {
             resources.<AutoCloseable>addResource(
                     () -> MoreFiles.deleteRecursively(keyDirectory, RecursiveDeleteOption.ALLOW_INSECURE));
             KeyRegistry keys = resources.addResource(new KeyRegistry(
-                    keyDirectory, RETENTION, membership, forwarder, cluster.logStore()::selectStoredIds, clock));
+                    keyDirectory,
+                    RETENTION,
+                    membership,
+                    forwarder,
+                    new FakePeerCalls(self, callHandlers),
+                    cluster.logStore()::selectStoredIds,
+                    clock));
             keyDirectories.put(self, keyDirectory);
             ProofRegistry proofs = new ProofRegistry(keys);
             Authenticator authenticator = new Authenticator(

@@ -22,8 +22,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Fetches each document through the node that owns its pod, and serves the other nodes' requests for this node's pods.
  * The loss of an owner delays requests and never fails them. Thread-safe.
  */
-public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
+public final class ClusterFetcher implements DocumentFetcher, PeerCalls, AutoCloseable {
     private final TransportContext context;
     private final BodyBudget announcedBodyBudget;
     private final ReplayingFetcher localFetcher;
@@ -40,6 +42,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
     private final PeerNetwork<FetchEndpoint> network;
     private final AtomicLong nextSessionId = new AtomicLong();
     private int port;
+    private volatile Function<byte[], CompletableFuture<byte[]>> callHandler =
+            request -> CallRelay.createFailure("this node serves no calls yet");
 
     private ClusterFetcher(
             PeerConfig config, TransportContext context, LocalFetcher localFetcher, EventLoopGroup eventLoops)
@@ -89,6 +93,19 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 context.time());
         router.addSession(session);
         return session;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendCall(Member member, byte[] request) {
+        FetchEndpoint endpoint = network.findHandler(member);
+        return endpoint == null
+                ? CallRelay.createFailure("there is no peer connection with node " + member.nodeId())
+                : endpoint.callRelay().sendCall(request);
+    }
+
+    @Override
+    public void serveCalls(Function<byte[], CompletableFuture<byte[]>> handler) {
+        callHandler = handler;
     }
 
     public void joinMemoryPool(MemoryPool pool) {
@@ -143,7 +160,8 @@ public final class ClusterFetcher implements DocumentFetcher, AutoCloseable {
                 bodyDownloader,
                 new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget),
                 new PauseRelay(connection, localFetcher.getSharedPauses(), context.time()),
-                new StorageRootRelay(connection, localFetcher.getSharedRoots()));
+                new StorageRootRelay(connection, localFetcher.getSharedRoots()),
+                new CallRelay(connection, request -> callHandler.apply(request), context.time()));
     }
 
     private @Nullable RequestSender findSender(Member member) {

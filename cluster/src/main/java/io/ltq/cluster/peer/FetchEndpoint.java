@@ -10,7 +10,8 @@ record FetchEndpoint(
         BodyDownloader bodyDownloader,
         RequestServer server,
         PauseRelay pauseRelay,
-        StorageRootRelay rootRelay)
+        StorageRootRelay rootRelay,
+        CallRelay callRelay)
         implements PeerHandler {
     @Override
     public void onFrame(byte type, ByteBuf input) {
@@ -33,6 +34,8 @@ record FetchEndpoint(
             case Frames.BODY_CHUNK -> bodyDownloader.readChunk(input);
             case Frames.POD_PAUSE -> pauseRelay.readPause(input);
             case Frames.STORAGE_ROOT -> rootRelay.readRoot(input);
+            case Frames.CALL -> callRelay.readCall(input);
+            case Frames.REPLY -> callRelay.readReply(input);
             default -> {
                 // The frame is an optional addition of a later release; see Frames.
             }
@@ -60,11 +63,13 @@ record FetchEndpoint(
         sender.recordFaultDelays();
         pauseRelay.sendNewPauses();
         rootRelay.sendNewRoots();
+        callRelay.failOverdueCalls();
     }
 
     @Override
     public void onClose() {
         sender.retryOpenRequests();
         server.closeSessions();
+        callRelay.failOpenCalls();
     }
 }

@@ -9,6 +9,7 @@ import io.ltq.api.QueryDelay;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
+import io.ltq.cluster.peer.PeerCalls;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.server.http.Forwarder;
 import io.ltq.server.idempotency.RegistrarCalls.Proposal;
@@ -85,6 +86,7 @@ public final class KeyRegistry implements AutoCloseable {
             Duration retention,
             Membership membership,
             Forwarder forwarder,
+            PeerCalls peerCalls,
             StoredQueries storedQueries,
             TimeSource time)
             throws IOException {
@@ -94,10 +96,12 @@ public final class KeyRegistry implements AutoCloseable {
                 retention,
                 membership,
                 Caffeine.newBuilder()
-                        .expireAfterAccess(MAX_PROPOSAL_AGE)
-                        .executor(Runnable::run)
-                        .<Member, RegistrarCalls>build(member -> new RemoteRegistrar(forwarder, member))::get,
+                                .expireAfterAccess(MAX_PROPOSAL_AGE)
+                                .executor(Runnable::run)
+                                .<Member, RegistrarCalls>build(
+                                        member -> new RemoteRegistrar(forwarder, peerCalls, member))::get,
                 time);
+        RemoteRegistrar.serveProposals(peerCalls, registrar);
     }
 
     KeyRegistry(
@@ -237,6 +241,10 @@ public final class KeyRegistry implements AutoCloseable {
      */
     private void collectVote(Member member, Proposal proposal, Ballot ballot) {
         CompletableFuture<KeyBinding> vote = findRegistrar(member).requestVote(proposal);
+        if (member.equals(membership.getSelf())) {
+            // The disk may hang. The calls to other nodes have their own timeouts.
+            vote.orTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        }
         vote.whenComplete((binding, failure) -> {
             ballot.addVote(binding);
             ballot.getWinner().thenAccept(winner -> {

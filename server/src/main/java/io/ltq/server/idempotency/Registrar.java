@@ -2,7 +2,6 @@ package io.ltq.server.idempotency;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
-import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.engine.spi.TimeSource;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /**
  * This node's share of the cluster's bindings, in memory and on disk. Thread-safe; no method blocks.
@@ -68,7 +66,6 @@ final class Registrar implements RegistrarCalls, AutoCloseable {
             return createRefusal("may lack a binding of this key");
         }
         return synced.thenApply(unused -> proposed)
-                .orTimeout(ClusterTimes.SILENCE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> createRefusal("cannot write its journal of keys"));
     }
 

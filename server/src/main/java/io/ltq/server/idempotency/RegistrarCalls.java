@@ -28,7 +28,7 @@ interface RegistrarCalls {
     /** {@code missedSourceAgesMillis} is the sender's {@link MissedImports#createReport}; see also {@link Coverage#isAuthoritative}. */
     record PageReply(BindingTable.Page page, Map<String, Long> missedSourceAgesMillis, boolean isAuthoritative) {}
 
-    /** Returns the binding for which the registrar votes. The future fails if it abstains. */
+    /** Returns the binding for which the registrar votes. The future fails if it abstains, and waits without a limit for this node's own disk. */
     CompletableFuture<KeyBinding> requestVote(Proposal proposal);
 
     /** Adds {@code binding} to those of its key, and returns it. */

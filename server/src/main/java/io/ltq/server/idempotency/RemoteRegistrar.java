@@ -5,6 +5,7 @@ import io.ltq.api.Json;
 import io.ltq.api.LtqException;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
+import io.ltq.cluster.peer.PeerCalls;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.Forwarder;
 import io.vertx.core.buffer.Buffer;
@@ -16,9 +17,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The registrar of {@code member}, through its forward port. */
+/**
+ * The registrar of {@code member}. Proposals, of which each query has three, use the peer connection. The other calls use the
+ * forward port: a lookup precedes {@code busy} and must not wait for overloaded peer loops, and a binding must reach a
+ * joining registrar that the proposer has no peer connection with yet.
+ */
 final class RemoteRegistrar implements RegistrarCalls {
-    private static final String VOTE_PATH = "/internal/key-votes";
+
     private static final String BINDING_PATH = "/internal/key-bindings";
     private static final String PAGE_PATH = "/internal/key-pages";
     private static final String LOOKUP_PATH = "/internal/key-lookups";
@@ -37,12 +42,14 @@ final class RemoteRegistrar implements RegistrarCalls {
     record LookupReply(List<LookupVote> votes) {}
 
     private final Forwarder forwarder;
+    private final PeerCalls peerCalls;
     private final Member member;
 
-    /** Every refusal of a keyed query needs a lookup. Proposals are not batched, because they wait for the disk. */
+    /** Every refusal of a keyed query needs a lookup. */
     private final CallBatcher<Proposal, LookupVote> lookups;
 
-    RemoteRegistrar(Forwarder forwarder, Member member) {
+    RemoteRegistrar(Forwarder forwarder, PeerCalls peerCalls, Member member) {
+        this.peerCalls = peerCalls;
         this.forwarder = forwarder;
         this.member = member;
         lookups = new CallBatcher<>(
@@ -51,9 +58,15 @@ final class RemoteRegistrar implements RegistrarCalls {
                         .thenApply(LookupReply::votes));
     }
 
-    /** Serves the calls to {@code registrar}. */
+    /** Serves the proposals to {@code registrar}. */
+    static void serveProposals(PeerCalls peerCalls, RegistrarCalls registrar) {
+        peerCalls.serveCalls(request ->
+                registrar.requestVote(VoteCodec.decodeProposal(request)).thenApply(VoteCodec::encodeVote));
+    }
+
+    /** Serves the other calls to {@code registrar}. */
     static void addRoutes(Router router, RegistrarCalls registrar) {
-        addRoute(router, VOTE_PATH, Proposal.class, registrar::requestVote);
+
         addRoute(router, LOOKUP_PATH, LookupBatch.class, batch -> collectVotes(registrar, batch));
         addRoute(router, BINDING_PATH, KeyBinding.class, registrar::addBinding);
         addRoute(router, PAGE_PATH, PageRequest.class, registrar::readPage);
@@ -62,7 +75,9 @@ final class RemoteRegistrar implements RegistrarCalls {
     @Override
     public CompletableFuture<KeyBinding> requestVote(Proposal proposal) {
         if (proposal.binding().lifetimeMillis() > 0) {
-            return sendCall(VOTE_PATH, proposal, KeyBinding.class);
+            return peerCalls
+                    .sendCall(member, VoteCodec.encodeProposal(proposal))
+                    .thenApply(VoteCodec::decodeVote);
         }
         return lookups.submitRequest(proposal)
                 .orTimeout(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.cluster.Member;
 import io.ltq.server.FakeMembership;
+import io.ltq.server.FakePeerCalls;
 import io.ltq.server.http.ApiCall;
 import io.ltq.server.http.ForwardConnections;
 import io.ltq.server.http.Forwarder;
@@ -12,6 +13,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Router;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,15 @@ class RemoteRegistrarTest {
     }
 
     @Test
+    void encodesEveryFieldOfAProposalAndItsVote() {
+        KeyBinding binding = new KeyBinding(new UUID(-1, 2), "query-é", 3, 4, -5, true);
+        Proposal proposal = new Proposal(binding, Set.of("a", "b"), List.of("z", "x", "y"), 6, true);
+
+        assertThat(VoteCodec.decodeProposal(VoteCodec.encodeProposal(proposal))).isEqualTo(proposal);
+        assertThat(VoteCodec.decodeVote(VoteCodec.encodeVote(binding))).isEqualTo(binding);
+    }
+
+    @Test
     void sendsWaitingLookupsInOneCallWithSeparateVotes() {
         AtomicInteger callCount = new AtomicInteger();
         Router router = Router.router(vertx);
@@ -63,8 +74,10 @@ class RemoteRegistrarTest {
                 .await()
                 .actualPort();
         Member member = new Member("peer", 1, "127.0.0.1", 0, port, "http://127.0.0.1");
-        RemoteRegistrar registrar =
-                new RemoteRegistrar(new Forwarder(vertx, new FakeMembership(member, List.of(member)), null), member);
+        RemoteRegistrar registrar = new RemoteRegistrar(
+                new Forwarder(vertx, new FakeMembership(member, List.of(member)), null),
+                new FakePeerCalls(member, Map.of()),
+                member);
 
         List<CompletableFuture<String>> votes = IntStream.range(0, 4)
                 .mapToObj(index -> registrar

@@ -90,6 +90,12 @@ public final class Frames {
     /** Both directions: the pod key of a discovered storage root. */
     public static final byte STORAGE_ROOT = 51;
 
+    /** Both directions: call id, request; see {@link io.ltq.cluster.peer.PeerCalls}. */
+    public static final byte CALL = 60;
+
+    /** Both directions: call id, whether the call was served, and if so its reply. */
+    public static final byte REPLY = 61;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */
