@@ -6,9 +6,11 @@ import io.ltq.api.ManifestEntry;
 import io.ltq.api.QueryDelay;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryRequest;
+import io.ltq.engine.record.StoredEntry;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.jena.atlas.iterator.Iter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +74,12 @@ public interface QueryHandle {
     int[] getOffsetsInFinalOrder();
 
     /** Decodes the manifest lazily. Requires the {@code End} event. */
-    Iterator<ManifestEntry> iterateManifest();
+    Iterator<StoredEntry> iterateStoredEntries();
+
+    /** As {@link #iterateStoredEntries}, with the entries of the API. */
+    default Iterator<ManifestEntry> iterateManifest() {
+        return Iter.map(iterateStoredEntries(), StoredEntry::toManifestEntry);
+    }
 
     /** Returns the manifest for this query's {@code end} event, with {@code documents} as its entries. */
     default Manifest createManifest(QueryEvent.End end, List<ManifestEntry> documents) {

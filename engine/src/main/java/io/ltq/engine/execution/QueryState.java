@@ -12,6 +12,7 @@ import io.ltq.engine.record.LoggedQuery;
 import io.ltq.engine.record.ManifestReader;
 import io.ltq.engine.record.QueryEnding;
 import io.ltq.engine.record.QueryHeader;
+import io.ltq.engine.record.StoredEntry;
 import io.ltq.engine.spi.DelayAccount;
 import io.ltq.engine.traversal.refresh.PreviousQuery;
 import io.ltq.engine.traversal.refresh.RetainedDocuments;
@@ -254,7 +255,7 @@ final class QueryState implements QueryHandle {
     }
 
     @Override
-    public Iterator<ManifestEntry> iterateManifest() {
+    public Iterator<StoredEntry> iterateStoredEntries() {
         return new ManifestReader(requireEnd().manifest());
     }
 

@@ -1,19 +1,14 @@
 package io.ltq.engine.record;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.ltq.api.ManifestEntry;
 import io.ltq.engine.traversal.graph.DocumentOutcome;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.time.Instant;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 
 /** Decodes the output of {@link ManifestWriter} one entry at a time, keeping only the URLs of suppliers and of the {@link BaseUrlWindow}. */
-public final class ManifestReader implements Iterator<ManifestEntry> {
+public final class ManifestReader implements Iterator<StoredEntry> {
     private final ByteReader input;
     private final OutcomeCodec outcomeCodec = new OutcomeCodec();
     private final Int2ObjectMap<byte[]> supplierUrlsByIndex = new Int2ObjectOpenHashMap<>();
@@ -33,7 +28,7 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
     }
 
     @Override
-    public ManifestEntry next() {
+    public StoredEntry next() {
         if (!hasNext()) {
             throw new NoSuchElementException("the manifest has " + nextIndex + " entries");
         }
@@ -53,32 +48,13 @@ public final class ManifestReader implements Iterator<ManifestEntry> {
             supplierUrlsByIndex.put(nextIndex, url);
         }
         nextIndex++;
-        String discoveredFrom = supplierUrl == null ? null : new String(supplierUrl, UTF_8);
+
         int tag = input.readUnsignedInt();
         boolean isSpeculative = tag == OutcomeCodec.SPECULATIVE;
         tag = isSpeculative ? input.readUnsignedInt() : tag;
         boolean isReused = tag == OutcomeCodec.REUSED;
-        String reusedAt = isReused ? formatTime(outcomeCodec.readFetchTime(input)) : null;
+        Long reusedAtMillis = isReused ? outcomeCodec.readFetchTime(input) : null;
         DocumentOutcome outcome = outcomeCodec.readOutcome(isReused ? input.readUnsignedInt() : tag, input);
-        DocumentOutcome.Read read = outcome instanceof DocumentOutcome.Read value ? value : null;
-        DocumentOutcome.Unread unread = outcome instanceof DocumentOutcome.Unread value ? value : null;
-        return new ManifestEntry(
-                new String(url, UTF_8),
-                outcome.kind(),
-                discoveredFrom,
-                read == null ? null : HexFormat.of().formatHex(read.copySha256()),
-                read == null ? null : read.access(),
-                read == null ? reusedAt : formatTime(read.fetchedAtMillis()),
-                outcome instanceof DocumentOutcome.Redirected redirect ? redirect.location() : null,
-                unread == null || unread.httpStatus() == 0 ? null : unread.httpStatus(),
-                unread == null ? null : unread.contentType(),
-                outcome.reason(),
-                unread == null ? null : unread.detail(),
-                isSpeculative ? true : null,
-                isReused ? true : null);
-    }
-
-    private static String formatTime(long epochMillis) {
-        return Instant.ofEpochMilli(epochMillis).toString();
+        return new StoredEntry(url, supplierUrl, outcome, isSpeculative, reusedAtMillis);
     }
 }

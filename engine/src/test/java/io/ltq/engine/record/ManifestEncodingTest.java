@@ -73,7 +73,7 @@ class ManifestEncodingTest {
     /** Omits the seed. */
     private static List<String> decodePaths(byte[] manifest) {
         List<ManifestEntry> entries = new ArrayList<>();
-        new ManifestReader(manifest).forEachRemaining(entries::add);
+        new ManifestReader(manifest).forEachRemaining(entry -> entries.add(entry.toManifestEntry()));
         return entries.stream()
                 .skip(1)
                 .map(entry -> entry.url().substring(SimulatedWeb.ORIGIN.length()))

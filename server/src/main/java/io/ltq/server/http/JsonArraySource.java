@@ -3,6 +3,7 @@ package io.ltq.server.http;
 import io.ltq.api.Json;
 import io.vertx.core.buffer.Buffer;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,21 @@ public final class JsonArraySource<T> implements ResponsePump.Source {
     private final JsonAppender json;
     private final Iterator<T> elements;
     private final Predicate<T> filter;
+    private final BiConsumer<Buffer, T> elementAppender;
     private byte @Nullable [] pendingEnvelope;
     private String separator = "\n";
 
-    /** Takes the object as {@code envelope}, with an empty array as its last field. */
-    public JsonArraySource(JsonAppender json, Object envelope, Iterator<T> elements, Predicate<T> filter) {
+    /** Takes the object as {@code envelope}, with an empty array as its last field. {@code elementAppender} may leave a large element to {@code json}. */
+    public JsonArraySource(
+            JsonAppender json,
+            Object envelope,
+            Iterator<T> elements,
+            Predicate<T> filter,
+            BiConsumer<Buffer, T> elementAppender) {
         this.json = json;
         this.elements = elements;
         this.filter = filter;
+        this.elementAppender = elementAppender;
         pendingEnvelope = Json.encodeValue(envelope);
     }
 
@@ -39,7 +47,7 @@ public final class JsonArraySource<T> implements ResponsePump.Source {
         }
         T element = elements.next();
         if (filter.test(element)) {
-            json.appendValue(chunk.appendString(separator), element, "");
+            elementAppender.accept(chunk.appendString(separator), element);
             separator = ",\n";
         }
         return ResponsePump.Availability.MORE_AVAILABLE;

@@ -4,11 +4,11 @@ import static io.ltq.server.queries.QueryRouter.TAKEOVER_TIMEOUT;
 
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
-import io.ltq.api.ManifestEntry;
 import io.ltq.api.PodCredential;
 import io.ltq.api.QueryRequest;
 import io.ltq.api.TokenClaims;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.record.StoredEntry;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.Identity;
 import io.ltq.server.directory.IdReservation;
@@ -135,7 +135,7 @@ public final class QueryEndpoints {
     }
 
     private Future<?> sendManifest(ApiCall call) {
-        Predicate<ManifestEntry> filter = QueryViews.parseManifestFilter(call.parseQueryParameters());
+        Predicate<StoredEntry> filter = QueryViews.parseManifestFilter(call.parseQueryParameters());
         return serveJson(
                 call,
                 query -> Future.succeededFuture(

@@ -1,18 +1,20 @@
 package io.ltq.server.queries;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.ltq.api.Completeness;
 import io.ltq.api.ErrorCode;
 import io.ltq.api.LtqException;
 import io.ltq.api.Manifest;
-import io.ltq.api.ManifestEntry;
 import io.ltq.api.Outcome;
 import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStatus;
 import io.ltq.api.RdfTerm;
 import io.ltq.api.RowPage;
 import io.ltq.engine.execution.QueryHandle;
+import io.ltq.engine.record.StoredEntry;
 import io.ltq.server.directory.QueryLocation;
 import io.ltq.server.http.JsonAppender;
 import io.ltq.server.http.JsonArraySource;
@@ -89,8 +91,9 @@ public final class QueryViews {
                 query.getCriticalPath());
     }
 
-    static Predicate<ManifestEntry> parseManifestFilter(Parameters parameters) {
-        String urlPrefix = Objects.requireNonNullElse(parameters.findValue("urlPrefix"), "");
+    static Predicate<StoredEntry> parseManifestFilter(Parameters parameters) {
+        byte[] urlPrefix = Objects.requireNonNullElse(parameters.findValue("urlPrefix"), "")
+                .getBytes(UTF_8);
         List<String> outcomeLists = parameters.findValues("outcome");
         List<Outcome> outcomes = outcomeLists == null
                 ? List.of(Outcome.values())
@@ -98,13 +101,16 @@ public final class QueryViews {
                         .flatMap(list -> Arrays.stream(list.split(",", -1)))
                         .map(name -> Parameters.parseConstant("outcome", name, Outcome.values()))
                         .toList();
-        return entry -> outcomes.contains(entry.outcome()) && entry.url().startsWith(urlPrefix);
+        return entry -> outcomes.contains(entry.outcome().kind())
+                && Arrays.equals(
+                        entry.url(), 0, Math.min(entry.url().length, urlPrefix.length), urlPrefix, 0, urlPrefix.length);
     }
 
     static ResponsePump.Source createManifestSource(
-            JsonAppender json, QueryHandle query, Predicate<ManifestEntry> filter) {
+            JsonAppender json, QueryHandle query, Predicate<StoredEntry> filter) {
         Manifest envelope = query.createManifest(requireEnd(query), List.of());
-        return new JsonArraySource<>(json, envelope, query.iterateManifest(), filter);
+        return new JsonArraySource<>(
+                json, envelope, query.iterateStoredEntries(), filter, new ManifestEncoder()::appendEntry);
     }
 
     /** Computes the final order of an ended query without blocking the event loop of {@code context}. */
@@ -124,6 +130,10 @@ public final class QueryViews {
                 start,
                 List.of());
         return new JsonArraySource<>(
-                json, envelope, listRows(query, start, limit).iterator(), row -> true);
+                json,
+                envelope,
+                listRows(query, start, limit).iterator(),
+                row -> true,
+                (chunk, row) -> json.appendValue(chunk, row, ""));
     }
 }

@@ -1,12 +1,11 @@
 package io.ltq.server.queries;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.ltq.server.queries.JsonBytes.toBytes;
 
 import io.ltq.api.Json;
 import io.ltq.engine.execution.QueryHandle;
 import io.ltq.engine.rdf.TermEncoding;
 import io.vertx.core.buffer.Buffer;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /**
  * Encodes {@code row} events from the stored bytes of their terms, without creating objects. The output equals that of
@@ -29,8 +28,7 @@ final class RowEncoder {
     private final QueryHandle query;
     private final byte[][] quotedVariables;
     private final QueryHandle.RowVisitor visitor = new Visitor();
-    private byte[] json = ByteArrays.EMPTY_ARRAY;
-    private int size;
+    private final JsonBytes json = new JsonBytes();
 
     RowEncoder(QueryHandle query) {
         this.query = query;
@@ -43,17 +41,13 @@ final class RowEncoder {
         if (!query.visitRow(offset, MAX_ROW_BYTES, visitor)) {
             return false;
         }
-        appendByte('}');
-        appendByte('}');
+        json.appendByte('}');
+        json.appendByte('}');
         return true;
     }
 
     void appendRow(Buffer chunk) {
-        chunk.appendBytes(json, 0, size);
-    }
-
-    private static byte[] toBytes(String text) {
-        return text.getBytes(UTF_8);
+        json.copyTo(chunk);
     }
 
     private final class Visitor implements QueryHandle.RowVisitor {
@@ -61,27 +55,27 @@ final class RowEncoder {
 
         @Override
         public void startRow(int offset, int rank) {
-            size = 0;
+            json.truncateTo(0);
             hasCell = false;
-            appendBytes(ROW_START);
-            appendNumber(offset);
-            appendBytes(RANK_START);
-            appendNumber(rank);
-            appendBytes(BINDINGS_START);
+            json.appendBytes(ROW_START);
+            json.appendNumber(offset);
+            json.appendBytes(RANK_START);
+            json.appendNumber(rank);
+            json.appendBytes(BINDINGS_START);
         }
 
         @Override
         public void visitCell(int column, byte[] bytes, int offset, int length) {
             if (hasCell) {
-                appendByte(',');
+                json.appendByte(',');
             }
             hasCell = true;
-            appendBytes(quotedVariables[column]);
-            appendByte(':');
-            int termStart = size;
+            json.appendBytes(quotedVariables[column]);
+            json.appendByte(':');
+            int termStart = json.getSize();
             if (!tryAppendTerm(bytes, offset, offset + length)) {
-                size = termStart;
-                appendBytes(Json.encodeValue(TermEncoding.decodeTerm(bytes, offset, length)));
+                json.truncateTo(termStart);
+                json.appendBytes(Json.encodeValue(TermEncoding.decodeTerm(bytes, offset, length)));
             }
         }
     }
@@ -90,47 +84,15 @@ final class RowEncoder {
         byte marker = start == end ? 0 : bytes[start];
         boolean isLiteral = marker == TermEncoding.LITERAL;
         boolean isBlankNode = marker == TermEncoding.BLANK_NODE;
-        appendBytes(isLiteral ? LITERAL_START : isBlankNode ? BLANK_NODE_START : IRI_START);
-        int index = appendPlainText(bytes, isLiteral || isBlankNode ? start + 1 : start, end);
+        json.appendBytes(isLiteral ? LITERAL_START : isBlankNode ? BLANK_NODE_START : IRI_START);
+        int index = json.appendPlainText(bytes, isLiteral || isBlankNode ? start + 1 : start, end);
         if (isLiteral
                 && index < end
                 && (bytes[index] == TermEncoding.DATATYPE || bytes[index] == TermEncoding.LANGUAGE)) {
-            appendBytes(bytes[index] == TermEncoding.DATATYPE ? DATATYPE_START : LANGUAGE_START);
-            index = appendPlainText(bytes, index + 1, end);
+            json.appendBytes(bytes[index] == TermEncoding.DATATYPE ? DATATYPE_START : LANGUAGE_START);
+            index = json.appendPlainText(bytes, index + 1, end);
         }
-        appendBytes(TERM_END);
+        json.appendBytes(TERM_END);
         return index == end;
-    }
-
-    /** Appends the bytes before the first that is not ASCII or needs an escape, and returns the index of that one. */
-    private int appendPlainText(byte[] bytes, int start, int end) {
-        int index = start;
-        while (index < end && bytes[index] >= ' ' && bytes[index] != '"' && bytes[index] != '\\') {
-            index++;
-        }
-        appendRange(bytes, start, index - start);
-        return index;
-    }
-
-    private void appendNumber(int value) {
-        if (value >= 10) {
-            appendNumber(value / 10);
-        }
-        appendByte('0' + value % 10);
-    }
-
-    private void appendBytes(byte[] bytes) {
-        appendRange(bytes, 0, bytes.length);
-    }
-
-    private void appendRange(byte[] bytes, int offset, int length) {
-        json = ByteArrays.grow(json, size + length, size);
-        System.arraycopy(bytes, offset, json, size, length);
-        size += length;
-    }
-
-    private void appendByte(int value) {
-        json = ByteArrays.grow(json, size + 1, size);
-        json[size++] = (byte) value;
     }
 }
