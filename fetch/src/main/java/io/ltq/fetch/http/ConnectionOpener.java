@@ -245,10 +245,12 @@ final class ConnectionOpener {
                 lastFailureNanos = nowNanos;
                 pool.queue.allowReusedConnections();
             } else {
+                long ageNanos = nowNanos - startNanos + client.clock.getStalledNanos() - initialStalledNanos;
                 pool.queue.failExchanges(
                         error instanceof Connector.BlockedAddressException
                                 ? new Failure(Failure.Kind.BLOCKED_ADDRESS, String.valueOf(error.getMessage()))
-                                : new Failure(Failure.Kind.UNREACHABLE, NetworkErrors.describeError(error)));
+                                : new Failure(
+                                        Failure.Kind.UNREACHABLE, 0, NetworkErrors.describeError(error), ageNanos));
             }
         }
     }

@@ -5,8 +5,9 @@ package io.ltq.fetch.http;
  *
  * @param httpStatus 0 without a response
  * @param detail the cause, for the query's user; it has no credential and no resolved address
+ * @param attemptAgeNanos how long ago the connection attempt that failed had begun; 0 for any other failure
  */
-public record Failure(Kind kind, int httpStatus, String detail) {
+public record Failure(Kind kind, int httpStatus, String detail, long attemptAgeNanos) {
     /** Who is responsible, which decides whether the request is repeated. */
     public enum Kind {
         /** The host resolves to no address that the address guard permits. */
@@ -33,6 +34,10 @@ public record Failure(Kind kind, int httpStatus, String detail) {
     static final Failure CLOSED_BY_CLIENT = new Failure(Kind.INTERRUPTED, "The client closed the connection");
     static final Failure AUTHORITY_LOST = new Failure(Kind.WITHDRAWN, "The node no longer owns the pod");
     static final Failure UNNEEDED = new Failure(Kind.WITHDRAWN, "No query needs the response");
+
+    public Failure(Kind kind, int httpStatus, String detail) {
+        this(kind, httpStatus, detail, 0);
+    }
 
     public Failure(Kind kind, String detail) {
         this(kind, 0, detail);

@@ -144,13 +144,22 @@ final class RetryPolicy {
                 });
             case UNREACHABLE -> {
                 // A server may reset the requests for some documents and serve all others.
-                if (!wasSent) {
-                    stragglers.recordUnreachable(request.pod);
+                if (wasSent) {
+                    failWaiters(request, result);
+                } else {
+                    failWaitersOfAttempt(request, clock.getMonotonicNanos() - failure.attemptAgeNanos(), result);
                 }
-                failWaiters(request, result);
             }
             case BLOCKED_ADDRESS, PROTOCOL_ERROR, TOO_LARGE -> failWaiters(request, result);
         }
+    }
+
+    /** The server may have started since the attempt at {@code startNanos}, so queries that were accepted later get another. */
+    private void failWaitersOfAttempt(PodRequest request, long startNanos, FetchResult result) {
+        stragglers.recordUnreachable(request.pod, startNanos);
+        request.removeWaiters(
+                waiter -> waiter.requester.context.acceptedAtNanos() - startNanos > 0, outcomes::resubmitWaiter);
+        failWaiters(request, result);
     }
 
     /** The waiter goes to the end of a queue again, so the time since it joined the pod is fault delay. */

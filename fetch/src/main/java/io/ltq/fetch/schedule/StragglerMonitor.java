@@ -161,9 +161,9 @@ final class StragglerMonitor {
         exchange.request.pod.silence = null;
     }
 
-    /** Counts a request for which no connection to {@code pod} could be established. */
-    void recordUnreachable(Pod pod) {
-        recordFailure(pod, clock.getMonotonicNanos(), Long.MAX_VALUE, clock.getMonotonicNanos());
+    /** Counts a request for which no connection to {@code pod} could be established by an attempt from {@code startNanos}. */
+    void recordUnreachable(Pod pod, long startNanos) {
+        recordFailure(pod, startNanos, Long.MAX_VALUE, clock.getMonotonicNanos());
         requireNonNull(pod.silence).serverSilenceNanos = Long.MAX_VALUE;
     }
 

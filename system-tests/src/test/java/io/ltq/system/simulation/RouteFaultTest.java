@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.Reason;
 import io.ltq.cluster.membership.Simulation;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchPriority;
@@ -262,6 +263,21 @@ class RouteFaultTest {
         server.getProcess().pauseFor(ofSeconds(5));
 
         assertExtendedBeyondFetchTimeout(requestDocument(fetcher, "document"));
+    }
+
+    @Test
+    void failsNoQueryByARefusalFromBeforeItsAcceptance() {
+        PodFetcher fetcher = startFetcher(false);
+        server.getProcess().kill();
+        requestDocument(fetcher, "earlier");
+        CompletableFuture<FetchResult> earlier = results.remove(0);
+        simulation.runFor(ofMillis(30));
+        server.restartProcess();
+
+        requestDocument(fetcher, "later");
+
+        assertAllAnswered();
+        assertThat(earlier).isCompletedWithValue(new FetchResult.Missed(Reason.UNREACHABLE, 0, "Connection refused"));
     }
 
     /** Asserts that the request that {@code session} has just made costs its query one fetch timeout. */
