@@ -62,7 +62,7 @@ await h.runScenario(async () => {
       const { rows, end } = await readHosts(`own${round}`, domain, '/document', hostCount);
       const summary = `${domain}, round ${round}: ${end.status} with ${rows.length} of ${hostCount} rows, ${JSON.stringify(end.counts)}; the default backend got ${misdirectedTokenCount} tokens for other hosts`;
       console.log(summary);
-      if (rows.filter(row => row.bindings.v.value.startsWith('own')).length < hostCount) violations.push(summary);
+      if (rows.filter(row => row.bindings.v.value.startsWith('own')).length < hostCount || misdirectedTokenCount > 0) violations.push(summary);
     }
   }
   return violations;

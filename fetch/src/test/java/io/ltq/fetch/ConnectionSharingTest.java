@@ -3,6 +3,7 @@ package io.ltq.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.ltq.api.PodCredential;
 import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.fetch.TestServer.Call;
@@ -19,11 +20,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A provider with a subdomain per pod and a wildcard certificate. Each document's body is its host's first label. */
+/** A provider with a subdomain per pod and a wildcard certificate. Each document's body is its host's first label, and the provider has all hosts but those of control requests. */
 class ConnectionSharingTest extends LoopbackFixture {
     private static final int HOST_COUNT = 100;
+    private static final String PRIMING_PATH = "/priming";
+
+    private static final PodCredential CREDENTIAL = new PodCredential.Bearer("secret");
 
     private TestServer server;
+    private volatile Consumer<Call> controlHandler = call -> call.sendStatus(404);
     private int primingCount;
 
     @Test
@@ -65,13 +70,103 @@ class ConnectionSharingTest extends LoopbackFixture {
                 call -> call.sendResponse(200, (isShared(call) ? "first0" : getHostLabel(call)).getBytes(UTF_8)));
 
         for (int round = 0;
-                server.calls.stream().filter(ConnectionSharingTest::isShared).count() < 4;
+                server.calls.stream()
+                                .filter(call ->
+                                        isShared(call) && !getHostLabel(call).startsWith("ltq"))
+                                .count()
+                        < 4;
                 round++) {
             assertThat(round).as("rounds without samples").isLessThan(20);
             assertReadsAllHosts(round == 0 ? "first" : "round" + round + "-");
         }
 
         assertReadsAllHosts("last");
+    }
+
+    /** The default backend has the hosts that primed it, and answers for all others with one pod's documents. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void usesNoDocumentAndSendsNoCredentialIfDefaultBackendHasFallbackPod(boolean isPrivate) throws Exception {
+        Consumer<Call> fallbackPod = call -> {
+            if (isPrivate && !hasCredential(call)) {
+                call.sendStatus(401);
+            } else {
+                call.sendResponse(200, "fallback".getBytes(UTF_8));
+            }
+        };
+        startProvider(Protocol.HTTP_2, call -> {
+            if (isShared(call) && getHostLabel(call).startsWith("other")) {
+                fallbackPod.accept(call);
+            } else {
+                sendHostLabel(call);
+            }
+        });
+        // The fallback pod lacks the path of the priming documents.
+        controlHandler = call -> {
+            if (call.path().equals(PRIMING_PATH)) {
+                call.sendStatus(404);
+            } else {
+                fallbackPod.accept(call);
+            }
+        };
+        waitUntilShared();
+
+        assertReadsAllHosts("other", CREDENTIAL);
+        assertReadsAllHosts("otheranonymous");
+
+        assertThat(listCalls("other")).noneMatch(call -> isShared(call) && hasCredential(call));
+        assertThat(listCalls("ltq"))
+                .anyMatch(call -> !call.path().equals(PRIMING_PATH))
+                .noneMatch(ConnectionSharingTest::hasCredential);
+    }
+
+    @Test
+    void sendsNoCredentialToDefaultBackendThatLacksHost() throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (isShared(call) && getHostLabel(call).startsWith("other")) {
+                call.sendStatus(404);
+            } else {
+                sendHostLabel(call);
+            }
+        });
+        waitUntilShared();
+
+        assertReadsAllHosts("other", CREDENTIAL);
+
+        assertThat(listCalls("other"))
+                .anyMatch(ConnectionSharingTest::isShared)
+                .allMatch(call -> isShared(call) != hasCredential(call));
+    }
+
+    @Test
+    void sharesPrivateDocumentsAfterOneAnonymousRequestPerHost() throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (hasCredential(call)) {
+                sendHostLabel(call);
+            } else {
+                call.sendStatus(401);
+            }
+        });
+        waitUntilShared(CREDENTIAL);
+
+        assertThat(getBodyText(fetchDocument(getUrl("pod"), CREDENTIAL))).isEqualTo("pod");
+        assertThat(getBodyText(fetchDocument(getUrl("pod") + "2", CREDENTIAL))).isEqualTo("pod");
+
+        assertThat(listCalls("pod"))
+                .allMatch(ConnectionSharingTest::isShared)
+                .extracting(ConnectionSharingTest::hasCredential)
+                .containsExactly(false, true, true);
+    }
+
+    @Test
+    void usesOwnConnectionsIfControlRequestIsUnanswered() throws Exception {
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+        waitUntilShared();
+        controlHandler = call -> {};
+
+        assertReadsAllHosts("pod", CREDENTIAL);
+
+        assertThat(listCalls("pod")).hasSize(HOST_COUNT).noneMatch(ConnectionSharingTest::isShared);
     }
 
     @Test
@@ -164,25 +259,56 @@ class ConnectionSharingTest extends LoopbackFixture {
                 .hasSizeBetween(1, 10);
     }
 
+    /** The response that verifies the host is discarded, and the probe that it answers is the pod's only usable permit. */
+    @Test
+    void readsRecoveredHostWithItsFirstProbe() throws Exception {
+        startProvider(Protocol.HTTP_2, call -> {
+            if (!call.path().contains("dropped")) {
+                sendHostLabel(call);
+            }
+        });
+        waitUntilShared();
+        fetchTimeoutMs = 700;
+        fetchDocuments(createUrls(7, index -> getUrl("pod") + "-dropped" + index), null)
+                .forEach(result -> assertMissed(result, Reason.TIMEOUT));
+        fetchTimeoutMs = GENEROUS_TIMEOUT_MS;
+        long startNanos = System.nanoTime();
+
+        assertThat(getBodyText(fetchDocument(getUrl("pod"), CREDENTIAL))).isEqualTo("pod");
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .as("time before the second probe")
+                .isLessThan(Duration.ofSeconds(10));
+    }
+
     private void startProvider(Protocol protocol, Consumer<Call> handler) throws Exception {
         X509Bundle issuer = new CertificateBuilder()
                 .subject("CN=Test CA")
                 .setIsCertificateAuthority(true)
                 .buildSelfSigned();
-        server = startTlsServer(protocol, issuer, "*.pods.test", handler);
+        server = startTlsServer(
+                protocol,
+                issuer,
+                "*.pods.test",
+                call -> (getHostLabel(call).startsWith("ltq") ? controlHandler : handler).accept(call));
         List<String> origins = List.of("https://*.pods.test:" + server.getPort());
         config = new FetchConfig(0, 1000, 1000, Duration.ZERO, Duration.ZERO, List.of(issuer.getCertificate()));
-        policy = new FetchPolicy(origins, origins, List.of(), List.of(), true);
+        policy = new FetchPolicy(origins, origins, origins, List.of(), true);
     }
 
     /** Reads new hosts until both event loops share their connections. */
     private void waitUntilShared() {
+        waitUntilShared(null);
+    }
+
+    private void waitUntilShared(PodCredential credential) {
         Set<Object> sharedConnections = new HashSet<>();
         while (sharedConnections.size() < 2) {
             assertThat(primingCount)
                     .as("hosts read without two shared connections")
                     .isLessThan(1000);
-            getBodyText(fetchDocument(getUrl("priming" + primingCount++)));
+            getBodyText(fetchDocument(
+                    "https://priming" + primingCount++ + ".pods.test:" + server.getPort() + PRIMING_PATH, credential));
             // A sample is followed by a request over its host's own connection.
             Call lastCall = server.calls.get(server.calls.size() - 1);
             if (isShared(lastCall)) {
@@ -192,9 +318,13 @@ class ConnectionSharingTest extends LoopbackFixture {
     }
 
     private void assertReadsAllHosts(String prefix) {
+        assertReadsAllHosts(prefix, null);
+    }
+
+    private void assertReadsAllHosts(String prefix, PodCredential credential) {
         List<String> labels = createUrls(HOST_COUNT, index -> prefix + index);
         List<FetchResult> results =
-                fetchDocuments(labels.stream().map(this::getUrl).toList(), null);
+                fetchDocuments(labels.stream().map(this::getUrl).toList(), credential);
         assertThat(results.stream().map(LoopbackFixture::getBodyText)).containsExactlyElementsOf(labels);
     }
 
@@ -215,6 +345,10 @@ class ConnectionSharingTest extends LoopbackFixture {
     private static String getHostLabel(Call call) {
         String host = call.headers().get("host");
         return host.substring(0, host.indexOf('.'));
+    }
+
+    private static boolean hasCredential(Call call) {
+        return call.headers().get("authorization") != null;
     }
 
     private static boolean isShared(Call call) {

@@ -6,7 +6,6 @@ import static io.ltq.fetch.FetchTimes.SILENCE_NANOS;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.ltq.engine.rdf.RdfSyntax;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.Origin;
@@ -35,9 +34,11 @@ import org.jspecify.annotations.Nullable;
  * host resolves to that server's address, and the address guard permits that. {@link Connector} checks the certificate of each
  * connection. Any other request, and any for which sharing fails, uses a connection to its own host.
  *
- * <p>Invariant: until the shared server has served an RDF document of a host, none of its other responses for that host is a
- * result. A proxy that routes by the TLS server name leads to a default backend, which answers unknown hosts with any status.
- * Its documents are no results either until it has passed its {@link BackendCheck}.
+ * <p>A proxy that routes by the TLS server name leads shared connections to its default backend, which may lack a host and answer
+ * for it in any way. Invariant: until a host is <em>verified</em>, the shared server gets no credential for it, and none of its
+ * documents is a result. A host is verified by an anonymous response that differs from that to a {@link ControlRequest} for the same
+ * path. Even then, a document counts only once the server has passed its {@link BackendCheck}, and another response only soon after
+ * a document of that host.
  *
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
@@ -49,6 +50,9 @@ final class ConnectionSharing {
 
     /** A host with more repeated requests uses its own connections for all. */
     private static final int MAX_REPEATED_URL_COUNT = SendAuthority.POD_PERMIT_COUNT;
+
+    /** A new verification delays one request of its host by one or two round trips. */
+    private static final long VERIFICATION_LIFETIME_NANOS = 60 * HINT_LIFETIME_NANOS;
 
     /** A document from a shared connection, to be compared with the same user's from the host's own connection. */
     private record Sample(SharedServer server, DocumentUrl url, String user, ByteBuffer hash) {}
@@ -71,14 +75,30 @@ final class ConnectionSharing {
         /** Until when the responses of {@link #server} are known to be this host's. */
         long trustedUntilNanos;
 
+        /** The server that has shown that it has this host. */
+        @Nullable
+        SharedServer verifiedServer;
+
+        long verifiedUntilNanos;
+
+        /** The response to the {@link ControlRequest} for each URL that was routed to {@link #server} in order to verify the host. */
+        Map<DocumentUrl, ResponseKind> controls = Map.of();
+
         /** Whether a request was routed to {@link #server} for its {@link BackendCheck}. */
         boolean sampled;
+
+        /** Whether that request verified the host without its credential, so that the sample is still to be taken. */
+        boolean awaitsSample;
 
         @Nullable
         Sample sample;
 
         HostRoute(long createdNanos) {
             this.createdNanos = createdNanos;
+        }
+
+        boolean isVerified(SharedServer sharedServer, long nowNanos) {
+            return sharedServer.equals(verifiedServer) && nowNanos < verifiedUntilNanos;
         }
 
         void addRepeatedUrl(DocumentUrl url) {
@@ -93,8 +113,6 @@ final class ConnectionSharing {
 
     /** Oldest first. */
     private final Map<OriginRules, HostRoute> routes = new LinkedHashMap<>();
-
-    private String lastRdfContentType = RdfSyntax.TURTLE.getMediaType();
 
     ConnectionSharing(PodHttpClient client) {
         this.client = client;
@@ -140,8 +158,21 @@ final class ConnectionSharing {
         }
     }
 
-    /** Returns whether {@code head}, which came through {@code pool}, may be from another host's server and is to be discarded. */
-    boolean isMisdirected(Exchange exchange, OriginPool pool, ResponseHead head) {
+    /** Returns whether {@code exchange}, which is about to be written to {@code pool}, goes to a shared server that may lack its host. */
+    boolean isUnverified(Exchange exchange, OriginPool pool) {
+        SharedServer server = pool.endpoint.server();
+        if (server == null) {
+            return false;
+        }
+        HostRoute route = routes.get(exchange.getRules());
+        return route == null || !route.isVerified(server, client.clock.getNanos());
+    }
+
+    /**
+     * Returns whether {@code head}, which came through {@code pool}, may be from another host's server and is to be discarded.
+     * {@code wasUnverified} is the result of {@link #isUnverified} at the write.
+     */
+    boolean isMisdirected(Exchange exchange, OriginPool pool, ResponseHead head, boolean wasUnverified) {
         long nowNanos = client.clock.getNanos();
         SharedServer server = pool.endpoint.server();
         HostRoute route = routes.get(exchange.getRules());
@@ -149,7 +180,7 @@ final class ConnectionSharing {
             if (route != null
                     && route.sample == null
                     && route.repeatedUrls.contains(exchange.getUrl())
-                    && isDocument(head)) {
+                    && ResponseKind.of(head) == ResponseKind.DOCUMENT) {
                 recordMisdirection(route, nowNanos);
             }
             return false;
@@ -159,13 +190,24 @@ final class ConnectionSharing {
             recordMisdirection(route, nowNanos);
             return true;
         }
-        if (isDocument(head) && (server.check.hasPassed() || head.getStatus() == HttpResponseStatus.OK.code())) {
+        ResponseKind kind = ResponseKind.of(head);
+        if (wasUnverified && !forbidsImmediateRetry(head)) {
+            if (!tryVerifyHost(route, server, exchange.getUrl(), kind)) {
+                return true;
+            }
+            if (HeaderField.hasCredential(exchange.getHeaderFields())) {
+                route.awaitsSample = route.sampled;
+                return true;
+            }
+        }
+        if (kind == ResponseKind.DOCUMENT
+                && (server.check.hasPassed() || head.getStatus() == HttpResponseStatus.OK.code())) {
             route.trustedUntilNanos =
                     server.equals(route.server) && server.check.hasPassed() ? nowNanos + HINT_LIFETIME_NANOS : 0;
             server.recordDocument(nowNanos);
             return false;
         }
-        if (nowNanos < route.trustedUntilNanos && server.equals(route.server)) {
+        if (!wasUnverified && nowNanos < route.trustedUntilNanos && server.equals(route.server)) {
             return false;
         }
         if (forbidsImmediateRetry(head)) {
@@ -205,6 +247,7 @@ final class ConnectionSharing {
             sample.server().check.recordMatch(body.sha256());
         } else {
             route.server = null;
+            route.verifiedServer = null;
             sample.server().recordMismatch(client.clock.getNanos());
         }
     }
@@ -212,7 +255,7 @@ final class ConnectionSharing {
     void removeExpiredEntries(long nowNanos) {
         Iterator<HostRoute> iterator = routes.values().iterator();
         while (iterator.hasNext()
-                && (nowNanos - iterator.next().createdNanos >= 2 * HINT_LIFETIME_NANOS
+                && (nowNanos - iterator.next().createdNanos >= VERIFICATION_LIFETIME_NANOS
                         || routes.size() > MAX_HOST_COUNT)) {
             iterator.remove();
         }
@@ -232,20 +275,30 @@ final class ConnectionSharing {
                                 .acceptsBearer());
     }
 
-    private boolean isDocument(ResponseHead head) {
-        String contentType = head.getField(ResponseHead.Field.CONTENT_TYPE);
-        if (head.getStatus() != HttpResponseStatus.OK.code() || contentType == null) {
-            return head.getStatus() == HttpResponseStatus.NOT_MODIFIED.code();
+    /** Evaluates the response of {@code kind} to an anonymous request for {@code url}. */
+    private boolean tryVerifyHost(HostRoute route, SharedServer server, DocumentUrl url, ResponseKind kind) {
+        long nowNanos = client.clock.getNanos();
+        if (route.isVerified(server, nowNanos)) {
+            return true;
         }
-        if (!contentType.equals(lastRdfContentType)) {
-            // Any server may answer with plain JSON.
-            RdfSyntax syntax = RdfSyntax.findByContentType(contentType);
-            if (syntax == null || syntax == RdfSyntax.JSON) {
-                return false;
-            }
-            lastRdfContentType = contentType;
+        ResponseKind control = route.controls.get(url);
+        if (control == null || !server.equals(route.server)) {
+            // The route has changed since the request was submitted.
+            return false;
         }
-        return true;
+        if (kind.verifiesHost(control)) {
+            route.verifiedServer = server;
+            route.verifiedUntilNanos = nowNanos + VERIFICATION_LIFETIME_NANOS;
+            route.controls = Map.of();
+            return true;
+        }
+        if (kind == ResponseKind.DENIAL) {
+            // A private document at a server that also denies unknown hosts is no sign of misdirection.
+            route.server = null;
+        } else {
+            route.addRepeatedUrl(url);
+        }
+        return false;
     }
 
     /** These responses pause the pod or hold a permit, and never make an answer complete. */
@@ -261,12 +314,17 @@ final class ConnectionSharing {
             route.server.recordMisdirection(nowNanos);
             route.server = null;
         }
+        route.verifiedServer = null;
     }
 
     /** Replaces the host's route with one to its own connections. */
     private HostRoute addRoute(OriginRules rules) {
         HostRoute route = new HostRoute(client.clock.getNanos());
-        routes.remove(rules);
+        HostRoute previous = routes.remove(rules);
+        if (previous != null) {
+            route.verifiedServer = previous.verifiedServer;
+            route.verifiedUntilNanos = previous.verifiedUntilNanos;
+        }
         routes.put(rules, route);
         return route;
     }
@@ -306,12 +364,37 @@ final class ConnectionSharing {
 
     private void submitExchange(Exchange exchange, HostRoute route) {
         SharedServer server = route.server;
-        boolean shares = server != null && server.isSharing() && !route.repeatedUrls.contains(exchange.getUrl());
-        if (server != null && shares && !server.check.hasPassed()) {
-            shares = !route.sampled && server.check.tryBeginSample(client.clock.getNanos());
-            route.sampled |= shares;
+        if (server == null
+                || !server.isSharing()
+                || route.repeatedUrls.contains(exchange.getUrl())
+                || (!server.check.hasPassed() && !tryBeginSample(route, server))) {
+            client.submitToServer(exchange, null);
+        } else if (route.isVerified(server, client.clock.getNanos())) {
+            client.submitToServer(exchange, server);
+        } else {
+            server.getControlResponse(client, exchange)
+                    .thenAccept(control -> submitForVerification(exchange, route, server, control));
         }
-        client.submitToServer(exchange, shares ? server : null);
+    }
+
+    private boolean tryBeginSample(HostRoute route, SharedServer server) {
+        boolean begins = route.awaitsSample || (!route.sampled && server.check.tryBeginSample(client.clock.getNanos()));
+        route.sampled |= begins;
+        route.awaitsSample = false;
+        return begins;
+    }
+
+    private void submitForVerification(Exchange exchange, HostRoute route, SharedServer server, ResponseKind control) {
+        if (control.allowsVerification() && server.isSharing() && server.equals(route.server)) {
+            route.controls = route.controls.isEmpty() ? new HashMap<>() : route.controls;
+            route.controls.put(exchange.getUrl(), control);
+            client.submitToServer(exchange, server);
+            return;
+        }
+        if (control == ResponseKind.DOCUMENT) {
+            recordMisdirection(route, client.clock.getNanos());
+        }
+        client.submitToServer(exchange, null);
     }
 
     private List<SharedServer> listServers(OriginRules rules) {

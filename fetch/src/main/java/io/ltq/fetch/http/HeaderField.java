@@ -56,6 +56,10 @@ public final class HeaderField {
         return ACCEPT_FIELDS.get(representation.ordinal());
     }
 
+    static boolean hasCredential(List<HeaderField> fields) {
+        return fields.stream().anyMatch(field -> field.name == Name.AUTHORIZATION);
+    }
+
     public void prefetchValue(Prefetcher prefetcher) {
         prefetcher.prefetchRange(value, 0, value.length);
     }

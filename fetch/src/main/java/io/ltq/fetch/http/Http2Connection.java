@@ -340,7 +340,7 @@ final class Http2Connection extends Connection implements Http2Parser.Listener {
             Transfer transfer = new Transfer(exchange, this, streams.getNextStreamId());
             switch (exchange.beginWrite(transfer)) {
                 case WRITE -> {
-                    Http2Frames.writeRequest(transfer.streamId, exchange, encoder, output);
+                    Http2Frames.writeRequest(transfer, encoder, output);
                     streams.addTransfer(transfer);
                     evidence.recordRequest(transfer);
                     written.add(exchange);

@@ -49,21 +49,23 @@ final class Http2Frames {
     }
 
     /** A grant's form is far smaller than the windows that servers keep open, so no flow control is needed. */
-    static void writeRequest(int streamId, Exchange exchange, HpackEncoder encoder, ByteBuf output) {
-        boolean isGrant = TokenGrant.isRequestedBy(exchange.getUrl());
-        writeHead(streamId, exchange, isGrant ? 0 : Http2Flags.END_STREAM, encoder, output);
+    static void writeRequest(Transfer transfer, HpackEncoder encoder, ByteBuf output) {
+        boolean isGrant = TokenGrant.isRequestedBy(transfer.exchange.getUrl());
+        writeHead(transfer, isGrant ? 0 : Http2Flags.END_STREAM, encoder, output);
         if (isGrant) {
-            writeFrameHeader(TokenGrant.FORM.length(), Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, output);
+            writeFrameHeader(
+                    TokenGrant.FORM.length(), Http2FrameTypes.DATA, Http2Flags.END_STREAM, transfer.streamId, output);
             TokenGrant.writeForm(output);
         }
     }
 
     /** Writes a HEADERS frame with {@code endFlag}, and CONTINUATION frames if the block does not fit in it. */
-    private static void writeHead(int streamId, Exchange exchange, int endFlag, HpackEncoder encoder, ByteBuf output) {
+    private static void writeHead(Transfer transfer, int endFlag, HpackEncoder encoder, ByteBuf output) {
+        int streamId = transfer.streamId;
         int frameStart = output.writerIndex();
         writeFrameHeader(0, Http2FrameTypes.HEADERS, endFlag | Http2Flags.END_HEADERS, streamId, output);
         int blockStart = output.writerIndex();
-        encoder.encodeRequest(exchange.getUrl(), exchange.getHeaderFields(), output);
+        encoder.encodeRequest(transfer.exchange.getUrl(), transfer.getHeaderFields(), output);
         int blockLength = output.writerIndex() - blockStart;
         if (blockLength <= MAX_PAYLOAD_BYTES) {
             output.setMedium(frameStart, blockLength);

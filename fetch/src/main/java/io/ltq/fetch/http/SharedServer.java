@@ -1,11 +1,16 @@
 package io.ltq.fetch.http;
 
 import static io.ltq.fetch.FetchTimes.HINT_LIFETIME_NANOS;
+import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 
+import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.Origin;
 import io.ltq.fetch.pod.OriginRules;
 import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One address at which a provider has presented a wildcard certificate over HTTP/2, and what is known about sharing connections
@@ -14,6 +19,8 @@ import java.util.UUID;
 final class SharedServer {
     /** Sharing ends if this many hosts, and one in this many, were misdirected: each costs a permit and a round trip. */
     private static final int MISDIRECTION_LIMIT = 8;
+
+    private static final int MAX_CONTROL_COUNT = 256;
 
     private static final long UNSHARED_NANOS = 20 * HINT_LIFETIME_NANOS;
 
@@ -31,6 +38,10 @@ final class SharedServer {
 
     final BackendCheck check = new BackendCheck();
 
+    /** By representation and request target. At most providers, a query's first request to each host has the same path. */
+    private final Map<String, CompletableFuture<ResponseKind>> controls = new HashMap<>();
+
+    private long controlExpiryNanos;
     private boolean sharing;
     private long expiryNanos;
     private long hostCount;
@@ -57,6 +68,19 @@ final class SharedServer {
             stopSharing(hasServedDocument || hostCount < MISDIRECTION_LIMIT ? nowNanos : nowNanos + UNSHARED_NANOS);
         }
         return nowNanos >= expiryNanos;
+    }
+
+    /** Returns the response to a {@link ControlRequest} for the path of {@code exchange}, which was sent within the last second. */
+    CompletableFuture<ResponseKind> getControlResponse(PodHttpClient client, Exchange exchange) {
+        long nowNanos = client.clock.getNanos();
+        if (nowNanos >= controlExpiryNanos || controls.size() >= MAX_CONTROL_COUNT) {
+            controls.clear();
+            controlExpiryNanos = nowNanos + LATE_NANOS;
+        }
+        DocumentUrl url = exchange.getUrl();
+        return controls.computeIfAbsent(
+                url.representation() + url.text().substring(url.pathStart()),
+                key -> ControlRequest.sendRequest(client, this, exchange));
     }
 
     void startSharing() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.http.ResponseHead.Field;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,10 @@ final class Transfer extends SentRequest {
     private static final int MAX_INLINE_BYTES = 256 * 1024;
 
     final int streamId;
+
+    /** Whether the request goes to a shared server that may lack its host. It then has no credential. */
+    private final boolean unverified;
+
     private @Nullable ResponseHead head;
     private @Nullable BodyBuffer buffer;
     private @Nullable Body borrowedBody;
@@ -38,6 +43,13 @@ final class Transfer extends SentRequest {
     Transfer(Exchange exchange, Connection connection, int streamId) {
         super(exchange, connection);
         this.streamId = streamId;
+        unverified = connection.client.sharing.isUnverified(exchange, connection.pool);
+    }
+
+    List<HeaderField> getHeaderFields() {
+        return unverified && HeaderField.hasCredential(exchange.getHeaderFields())
+                ? List.of()
+                : exchange.getHeaderFields();
     }
 
     @Override
@@ -48,10 +60,17 @@ final class Transfer extends SentRequest {
     void receiveHead(ResponseHead responseHead) {
         head = responseHead;
         int status = responseHead.getStatus();
+        boolean isControl = exchange instanceof ControlRequest;
         if (!ended
                 && connection.pool.rules.provider() != null
-                && connection.client.sharing.isMisdirected(exchange, connection.pool, responseHead)) {
-            boundArrival(0);
+                && !isControl
+                && connection.client.sharing.isMisdirected(exchange, connection.pool, responseHead, unverified)) {
+            // A discarded response of a server that has the host still shows that the host's backend reads again.
+            if (connection.client.sharing.isUnverified(exchange, connection.pool)) {
+                boundArrival(0);
+            } else {
+                recordResponse(status);
+            }
             abortTransfer(new Failure(
                     Failure.Kind.REFUSED,
                     "The server answered " + status + " on a connection that several hosts share"));
@@ -66,7 +85,7 @@ final class Transfer extends SentRequest {
             abortTransfer(RequestSize.createRejection(exchange, status, "The server answered " + status));
             return;
         }
-        sample = ConnectionSharing.isSample(connection.pool, status);
+        sample = !isControl && ConnectionSharing.isSample(connection.pool, status);
         boolean needsBody = sample || exchange.onHead(responseHead);
         ClientResources resources = connection.client.resources;
         int declaredLength = responseHead.getNumber(Field.CONTENT_LENGTH);

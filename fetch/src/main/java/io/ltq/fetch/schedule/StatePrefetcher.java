@@ -154,9 +154,10 @@ final class StatePrefetcher implements ExchangePrefetcher {
     private void addExchanges(List<Exchange> batch) {
         int sum = 0;
         for (int index = 0; index < Math.min(batch.size(), MAX_BATCH_SIZE); index++) {
-            PodExchange exchange = (PodExchange) batch.get(index);
-            sum += (int) exchange.startNanos + (exchange.nextOpen == null ? 0 : 1);
-            addRequest(exchange.request);
+            if (batch.get(index) instanceof PodExchange exchange) {
+                sum += (int) exchange.startNanos + (exchange.nextOpen == null ? 0 : 1);
+                addRequest(exchange.request);
+            }
         }
         prefetcher.consumeValue(sum);
     }

@@ -57,6 +57,11 @@ public interface PodContent {
     /** Returns the key of a request target. An unknown path inside a pod has a key too, since it counts as a request. */
     long resolvePath(CharSequence path);
 
+    /** Returns whether a request with {@code authority} may address {@code pod}. */
+    default boolean acceptsAuthority(int pod, CharSequence authority) {
+        return true;
+    }
+
     PodHealth getHealth(int pod, long epochMillis);
 
     int getDelayMillis(long document);

@@ -143,7 +143,7 @@ final class PodEventLoop {
         Exchange exchange = exchangePool.isEmpty() ? new Exchange(connection) : exchangePool.pop();
         exchange.connection = connection;
         exchange.streamId = streamId;
-        exchange.document = resolveDocument(request.path, connection.getOriginIndex());
+        exchange.document = resolveDocument(request, connection.getOriginIndex());
         exchange.requiresNonce = viewer == Authenticator.NONCE_REQUIRED;
         exchange.viewer = exchange.requiresNonce ? PodContent.ANONYMOUS : viewer;
         exchange.isGet = request.isGet;
@@ -154,9 +154,12 @@ final class PodEventLoop {
         return exchange;
     }
 
-    private long resolveDocument(CharSequence path, int originIndex) {
-        long document = content.resolvePath(path);
-        boolean isOnOrigin = content.getLayout().getOriginIndex(PodContent.getPod(document)) == originIndex;
+    private long resolveDocument(PodRequest request, int originIndex) {
+        long document = content.resolvePath(request.path);
+        int pod = PodContent.getPod(document);
+        boolean isOnOrigin = document != PodContent.NO_DOCUMENT
+                && content.getLayout().getOriginIndex(pod) == originIndex
+                && (request.authority == null || content.acceptsAuthority(pod, request.authority));
         return isOnOrigin ? document : PodContent.NO_DOCUMENT;
     }
 

@@ -89,6 +89,14 @@ final class UrlScheme {
         return DocumentKind.UNKNOWN.createKey(pod, 0);
     }
 
+    /** A pod with a subdomain exists only under that name, as at a real provider. */
+    boolean acceptsAuthority(int pod, CharSequence authority) {
+        return !hasOriginPerPod
+                || isLoopback(originUris.get(layout.getOriginIndex(pod)))
+                || (hasTextAt(authority, 0, "u")
+                        && parseNumber(authority, 1, AsciiString.indexOf(authority, '.', 1)) == pod);
+    }
+
     private static void appendExclusiveOrigin(int pod, URI origin, AsciiBuffer output) {
         output.append(origin.getScheme()).append("://");
         if (isLoopback(origin)) {

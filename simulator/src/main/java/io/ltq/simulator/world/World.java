@@ -206,6 +206,11 @@ public final class World implements PodContent {
     }
 
     @Override
+    public boolean acceptsAuthority(int pod, CharSequence authority) {
+        return urls.acceptsAuthority(pod, authority);
+    }
+
+    @Override
     public PodHealth getHealth(int pod, long epochMillis) {
         return failures.getHealth(pod, epochMillis);
     }
