@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Scheduler;
 import io.ltq.cluster.peer.transport.Frames;
 import io.ltq.cluster.peer.transport.PeerConnection;
 import io.ltq.cluster.peer.transport.PeerCounters;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.FetchConfig;
 import io.netty.buffer.ByteBuf;
@@ -49,15 +50,21 @@ final class BodyDownloader {
         this.counters = counters;
     }
 
+    static MemoryAccount createMemoryAccount(long maxBytes) {
+        return MemoryAccount.ofCache("large_bodies", Math.min(MAX_CACHE_BYTES, maxBytes));
+    }
+
     /** Creates the cache that all connections of a node share. */
-    static Cache<ByteBuffer, byte[]> createCache(long maxBytes) {
-        return Caffeine.newBuilder()
-                .maximumWeight(Math.min(MAX_CACHE_BYTES, maxBytes))
+    static Cache<ByteBuffer, byte[]> createCache(MemoryAccount memory) {
+        Cache<ByteBuffer, byte[]> cache = Caffeine.newBuilder()
+                .maximumWeight(memory.getLimitBytes())
                 .weigher((ByteBuffer hash, byte[] body) -> body.length)
                 .expireAfterAccess(FetchConfig.CACHE_IDLE_TIMEOUT)
                 .scheduler(Scheduler.systemScheduler())
                 .executor(Runnable::run)
                 .build();
+        memory.limitCache(cache);
+        return cache;
     }
 
     void obtainBody(long bodyId, int length, byte[] sha256, Consumer<byte[]> consumer) {

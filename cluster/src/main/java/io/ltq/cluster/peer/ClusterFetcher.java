@@ -9,6 +9,7 @@ import io.ltq.cluster.peer.transport.PeerCounters;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.cluster.peer.transport.PeerNetwork;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.spi.DocumentFetcher;
 import io.ltq.engine.spi.FetchContext;
@@ -38,6 +39,7 @@ public final class ClusterFetcher implements DocumentFetcher, PeerCalls, AutoClo
     private final BodyBudget announcedBodyBudget;
     private final ReplayingFetcher localFetcher;
     private final Cache<ByteBuffer, byte[]> largeBodies;
+    private final MemoryAccount largeBodyMemory;
     private final RequestRouter router;
     private final PeerNetwork<FetchEndpoint> network;
     private final AtomicLong nextSessionId = new AtomicLong();
@@ -51,7 +53,8 @@ public final class ClusterFetcher implements DocumentFetcher, PeerCalls, AutoClo
         this.context = context;
         announcedBodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory() / 8, context.time());
         this.localFetcher = new ReplayingFetcher(localFetcher, context.counters(), context.time()::getNanos);
-        this.largeBodies = BodyDownloader.createCache(config.maxCacheBytes());
+        largeBodyMemory = BodyDownloader.createMemoryAccount(config.maxCacheBytes());
+        this.largeBodies = BodyDownloader.createCache(largeBodyMemory);
         this.router = new RequestRouter(context, this::findSender, eventLoops, config.maxCacheBytes());
         this.network = new PeerNetwork<>(config, context, eventLoops, this::createEndpoint);
     }
@@ -109,7 +112,11 @@ public final class ClusterFetcher implements DocumentFetcher, PeerCalls, AutoClo
     }
 
     public void joinMemoryPool(MemoryPool pool) {
-        pool.addAccounts(List.of(announcedBodyBudget.getMemoryAccount(), localFetcher.getMemoryAccount()));
+        pool.addAccounts(List.of(
+                announcedBodyBudget.getMemoryAccount(),
+                localFetcher.getMemoryAccount(),
+                largeBodyMemory,
+                router.getMemoryAccount()));
     }
 
     public int getPort() {

@@ -1,6 +1,7 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.api.QueryRequest;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.rdf.PredicateSet;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -41,11 +42,15 @@ final class HotDocumentCache {
     private final byte[] entryFingerprints = new byte[SLOT_COUNT];
     private final AtomicReferenceArray<@Nullable Entry> entries = new AtomicReferenceArray<>(SLOT_COUNT);
     private final AtomicLong byteCount = new AtomicLong();
-    private final long maxBytes;
+    private final MemoryAccount memory;
     private int nextEvictionSlot;
 
-    HotDocumentCache(long maxBytes) {
-        this.maxBytes = Math.min(MAX_BYTES, maxBytes);
+    HotDocumentCache(MemoryAccount memory) {
+        this.memory = memory;
+    }
+
+    static MemoryAccount createMemoryAccount(long maxBytes) {
+        return MemoryAccount.ofCache("hot_documents", Math.min(MAX_BYTES, maxBytes));
     }
 
     /** Reads what {@link #findDocument} reads first, and returns a value for a prefetcher. */
@@ -71,7 +76,7 @@ final class HotDocumentCache {
         int hash = computeHash(urlHash, predicates);
         boolean isRepeated = lastArrivalFingerprints[toSlot(hash)] == toFingerprint(hash);
         lastArrivalFingerprints[toSlot(hash)] = toFingerprint(hash);
-        return isRepeated && byteCount.get() + document.body().length <= maxBytes;
+        return isRepeated && byteCount.get() + document.body().length <= memory.getLimitBytes();
     }
 
     void storeDocument(String url, @Nullable PredicateSet predicates, Fetched document) {
@@ -80,12 +85,14 @@ final class HotDocumentCache {
         entryFingerprints[toSlot(hash)] = toFingerprint(hash);
     }
 
-    /** Examines the next part of the table. */
+    /** Examines the next part of the table. While the cache exceeds its memory limit, fresh documents go too. */
     void evictExpiredDocuments(long nowNanos) {
         for (int count = 0; count < SLOTS_PER_EVICTION_CALL; count++) {
             int slot = toSlot(nextEvictionSlot++);
             Entry entry = entries.get(slot);
-            if (entry != null && !isFresh(entry.document(), QueryRequest.DEFAULT_MAX_AGE_SECONDS, nowNanos)) {
+            if (entry != null
+                    && (byteCount.get() > memory.getLimitBytes()
+                            || !isFresh(entry.document(), QueryRequest.DEFAULT_MAX_AGE_SECONDS, nowNanos))) {
                 replaceEntry(slot, null);
             }
         }

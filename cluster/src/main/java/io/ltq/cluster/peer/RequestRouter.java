@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.transport.TransportContext;
+import io.ltq.engine.memory.MemoryAccount;
 import io.ltq.engine.spi.FetchContext;
 import io.ltq.engine.spi.FetchResult.Fetched;
 import io.ltq.engine.spi.Representation;
@@ -34,8 +35,8 @@ final class RequestRouter {
 
     /** What depends on the policy. The cache does, because a new policy may block an origin. */
     private record PolicyState(PodLocator locator, HotDocumentCache hotDocuments) {
-        PolicyState(FetchPolicy policy, long maxCacheBytes) {
-            this(PodLocator.of(policy), new HotDocumentCache(maxCacheBytes));
+        PolicyState(FetchPolicy policy, MemoryAccount memory) {
+            this(PodLocator.of(policy), new HotDocumentCache(memory));
         }
     }
 
@@ -43,7 +44,7 @@ final class RequestRouter {
     private final Membership membership;
     private final SenderLookup senders;
 
-    private final long maxCacheBytes;
+    private final MemoryAccount hotDocumentMemory;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
     private final AtomicInteger lastHolderId = new AtomicInteger();
     private final List<BatchDispatcher> dispatchers = new ArrayList<>();
@@ -55,8 +56,8 @@ final class RequestRouter {
         this.membership = context.membership();
         this.senders = senders;
 
-        this.maxCacheBytes = maxCacheBytes;
-        this.policyState = new PolicyState(membership.getPolicy(), maxCacheBytes);
+        hotDocumentMemory = HotDocumentCache.createMemoryAccount(maxCacheBytes);
+        this.policyState = new PolicyState(membership.getPolicy(), hotDocumentMemory);
         eventLoops.forEach(loop -> dispatchers.add(new BatchDispatcher(loop, membership, senders)));
     }
 
@@ -147,6 +148,10 @@ final class RequestRouter {
         return isOverflow;
     }
 
+    MemoryAccount getMemoryAccount() {
+        return hotDocumentMemory;
+    }
+
     /** Takes back a request that its owner returned or lost. It waits for a change, since views may still disagree. */
     void retryRequest(ClusterSession session, int slot) {
         context.counters().addCount(PeerCounter.REQUESTS_REROUTED, 1);
@@ -157,7 +162,7 @@ final class RequestRouter {
     void processChanges() {
         FetchPolicy policy = membership.getPolicy();
         if (!policy.equals(policyState.locator().getPolicy())) {
-            policyState = new PolicyState(policy, maxCacheBytes);
+            policyState = new PolicyState(policy, hotDocumentMemory);
         }
         policyState.hotDocuments().evictExpiredDocuments(context.time().getNanos());
         for (ClusterSession session : sessions.values()) {

@@ -188,8 +188,8 @@ public final class QueryEngine {
                 services.statistics().queryMemory,
                 services.logReadBudget().getMemoryAccount(),
                 services.retentionBudget().getMemoryAccount(),
-                services.loaderResources().parserPool().getMemoryAccount(),
                 services.loaderResources().sharedContexts().getMemoryAccount()));
+        services.loaderResources().parserPool().joinMemoryPool(pool);
     }
 
     public EngineStatistics getStatistics() {

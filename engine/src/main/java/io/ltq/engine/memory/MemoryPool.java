@@ -16,20 +16,35 @@ public final class MemoryPool {
     /** The rest is for the collector, the log's storage and tables of bounded entries, such as tokens and idempotency keys. */
     private static final double HEAP_SHARE = 0.7;
 
+    /** Covers what has no account and does not grow with the heap: fixed tables, and copies of a few large documents. */
+    private static final long MAX_HEADROOM_BYTES = 64L << 20;
+
+    private static final int HEAP_BYTES_PER_HEADROOM_BYTE = 8;
+
     private static final int GRANULE_COUNT = 512;
 
     final long granularityBytes;
 
     private final long capacityBytes;
+    private final long headroomBytes;
     private final List<MemoryAccount> accounts = new ArrayList<>();
 
     public MemoryPool(long capacityBytes) {
+        this(capacityBytes, 0);
+    }
+
+    /** Caches leave {@code headroomBytes} of the capacity unused. Working memory may take them, since it cannot always wait. */
+    MemoryPool(long capacityBytes, long headroomBytes) {
         this.capacityBytes = capacityBytes;
+        this.headroomBytes = headroomBytes;
         granularityBytes = capacityBytes / GRANULE_COUNT;
     }
 
     public static MemoryPool ofHeap() {
-        return new MemoryPool((long) (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return new MemoryPool(
+                (long) (HEAP_SHARE * heapBytes),
+                Math.min(MAX_HEADROOM_BYTES, heapBytes / HEAP_BYTES_PER_HEADROOM_BYTE));
     }
 
     public void addAccounts(Collection<MemoryAccount> newAccounts) {
@@ -62,7 +77,7 @@ public final class MemoryPool {
 
     /** Returns the caches whose limits have changed. */
     private synchronized List<MemoryAccount> assignLimits() {
-        long unusedBytes = capacityBytes;
+        long unusedBytes = capacityBytes - headroomBytes;
         long unclaimedBytes = capacityBytes;
         double cacheMaxBytes = 0;
         for (MemoryAccount account : accounts) {

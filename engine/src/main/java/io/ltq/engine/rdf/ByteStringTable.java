@@ -17,7 +17,8 @@ public final class ByteStringTable {
     public static final int ABSENT = 0;
 
     private static final int FIRST_CHUNK_BYTES = 1 << 10;
-    private static final int MAX_CHUNK_BYTES = StringLocations.MAX_OFFSET;
+    /** Leaves room for the array's header. Otherwise a collector's region of 256 KiB holds three chunks instead of four. */
+    private static final int MAX_CHUNK_BYTES = StringLocations.MAX_OFFSET - 64;
 
     // Random per process, so that a pod cannot compute colliding IRIs. Ids do not depend on them.
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();

@@ -14,6 +14,9 @@ import java.util.Arrays;
 /** A growing buffer with the primitive encodings of the log format. {@link ByteReader} is its inverse. */
 final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
+    /** A larger buffer is not reused, because no memory account covers it once it is empty. */
+    private static final int MAX_REUSED_BYTES = 64 * 1024;
+
     private static final VarHandle BIG_ENDIAN_LONGS =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -99,11 +102,9 @@ final class ByteWriter {
 
     /** Returns the bytes written and empties the buffer. */
     byte[] takeBytes() {
-        byte[] bytes = buffer;
-        if (size == buffer.length) {
+        byte[] bytes = size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
+        if (size == buffer.length || buffer.length > MAX_REUSED_BYTES) {
             buffer = ByteArrays.EMPTY_ARRAY;
-        } else {
-            bytes = Arrays.copyOf(buffer, size);
         }
         size = 0;
         return bytes;

@@ -36,6 +36,18 @@ class MemoryPoolTest {
     }
 
     @Test
+    void withholdsHeadroomOnlyFromCaches() {
+        MemoryAccount working = MemoryAccount.ofWorkingMemory("working", 0, CAPACITY_BYTES);
+        MemoryAccount cached = MemoryAccount.ofCache("cache", CAPACITY_BYTES);
+        new MemoryPool(CAPACITY_BYTES, 12_000).addAccounts(List.of(working, cached));
+
+        working.addUsage(250_000);
+
+        assertThat(cached.getLimitBytes()).isEqualTo(250_000);
+        assertThat(working.getLimitBytes()).isEqualTo(CAPACITY_BYTES);
+    }
+
+    @Test
     void keepsGuaranteeFromOtherWorkingMemory() {
         MemoryAccount first = MemoryAccount.ofWorkingMemory("first", 200_000, CAPACITY_BYTES);
         MemoryAccount second = MemoryAccount.ofWorkingMemory("second", 12_000, CAPACITY_BYTES);

@@ -1,6 +1,7 @@
 package io.ltq.engine.traversal.loading;
 
 import io.ltq.engine.memory.MemoryAccount;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.PredicateSet;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task reserves its memory before it starts: an amount in proportion to its body, and if that proves too little,
  * the limit for one document in a second attempt. The reservations never exceed one and a half times that limit, so
- * small tasks pass while a large one runs. A query's tasks wait while it has not read the indexes that are finished.
+ * small tasks pass while a large one runs. While the {@link MemoryPool} is full, one task runs at a time. A query's tasks wait while it has not read the indexes that are finished.
  *
  * <p>Thread-safe: all state is guarded by this object, which is not held while a task is handed to the executor.
  */
@@ -56,7 +57,10 @@ public final class ParserPool {
     private final int threadCount;
     private final int maxTasksPerClient;
     private final long maxDocumentBytes;
-    private final MemoryAccount memory;
+    private final MemoryAccount cacheMemory;
+    /** The reservations of the running tasks. */
+    private final MemoryAccount taskMemory;
+
     private final DocumentIndexCache indexes;
     private final TimeSource timeSource;
     private final AtomicLong cpuNanos = new AtomicLong();
@@ -66,7 +70,6 @@ public final class ParserPool {
     private final Set<IndexKey> runningKeys = new HashSet<>();
 
     private int runningCount;
-    private long reservedBytes;
 
     /** {@code maxDocumentBytes} is the memory that indexing one document may take, apart from its body. */
     public ParserPool(
@@ -76,13 +79,13 @@ public final class ParserPool {
         maxTasksPerClient = Math.max(1, threadCount - 1);
         this.maxDocumentBytes = maxDocumentBytes;
         this.timeSource = timeSource;
-        memory = MemoryAccount.ofCache("document_indexes", cacheBytes);
-        indexes = new DocumentIndexCache(memory, timeSource::getNanos);
+        cacheMemory = MemoryAccount.ofCache("document_indexes", cacheBytes);
+        taskMemory = MemoryAccount.ofWorkingMemory("indexing", 0, maxDocumentBytes + maxDocumentBytes / 2);
+        indexes = new DocumentIndexCache(cacheMemory, timeSource::getNanos);
     }
 
-    /** Returns the account of the cached indexes. */
-    public MemoryAccount getMemoryAccount() {
-        return memory;
+    public void joinMemoryPool(MemoryPool pool) {
+        pool.addAccounts(List.of(cacheMemory, taskMemory));
     }
 
     /** Returns the CPU time of all tasks that have ended. */
@@ -117,10 +120,10 @@ public final class ParserPool {
         for (Client client : runningCount < threadCount ? waitingClients : Set.<Client>of()) {
             Task task = client.tasks.element();
             if (client.mayStartTask()
-                    && reservedBytes + task.memoryBytes() <= maxDocumentBytes + maxDocumentBytes / 2
+                    && (runningCount == 0 || taskMemory.hasRoom(task.memoryBytes()))
                     && (task.job().key() == null || runningKeys.add(task.job().key()))) {
                 runningCount++;
-                reservedBytes += task.memoryBytes();
+                taskMemory.addUsage(task.memoryBytes());
                 client.runningTaskCount++;
                 client.tasks.remove();
                 waitingClients.remove(client);
@@ -171,7 +174,7 @@ public final class ParserPool {
 
     private synchronized void endTask(Task task) {
         runningCount--;
-        reservedBytes -= task.memoryBytes();
+        taskMemory.addUsage(-task.memoryBytes());
         runningKeys.remove(task.job().key());
         task.client().runningTaskCount--;
         task.client().updateWaiting();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.engine.execution.EngineConfig;
+import io.ltq.engine.memory.MemoryAccount;
+import io.ltq.engine.memory.MemoryPool;
 import io.ltq.engine.rdf.IndexedDocument;
 import io.ltq.engine.rdf.ParseResult;
 import io.ltq.engine.rdf.SourceDocument;
@@ -41,6 +43,22 @@ class ParserPoolTest {
         assertThat(second.getRetainedBytes()).isEqualTo(indexBytes / 2);
         first.close();
         assertThat(second.getRetainedBytes()).isEqualTo(indexBytes);
+    }
+
+    @Test
+    void chargesTasksToMemoryPoolAndRunsOneWhileThatIsFull() {
+        MemoryPool memoryPool = new MemoryPool(MAX_DOCUMENT_BYTES);
+        MemoryAccount queries = MemoryAccount.ofWorkingMemory("queries", 0, MAX_DOCUMENT_BYTES);
+        memoryPool.addAccounts(List.of(queries));
+        pool.joinMemoryPool(memoryPool);
+        queries.addUsage(MAX_DOCUMENT_BYTES);
+
+        IntStream.range(0, 3).forEach(index -> pool.openClient().submitJob(createJob(index, SMALL_TEXT, null)));
+
+        assertThat(startedTasks).hasSize(1);
+        assertThat(memoryPool.getWorkingBytes()).isGreaterThan(MAX_DOCUMENT_BYTES);
+        assertThat(runTasks()).isEqualTo(3);
+        assertThat(memoryPool.getWorkingBytes()).isEqualTo(MAX_DOCUMENT_BYTES);
     }
 
     @Test
