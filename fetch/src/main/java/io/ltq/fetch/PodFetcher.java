@@ -133,6 +133,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
         return sharedRoots;
     }
 
+    /** Examines up to 50,000 roots, so an event loop should not call it. */
+    public List<PodPatternAdvice> listPodPatternAdvice() {
+        return PodPatternAdvice.listAdvice(sharedRoots.getRootKeys(), router.getLocator());
+    }
+
     public SharedPauses getSharedPauses() {
         return sharedPauses;
     }

@@ -1,5 +1,6 @@
 package io.ltq.fetch;
 
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -55,6 +56,11 @@ public final class SharedStorageRoots {
 
     public boolean containsRoot(String podKey) {
         return podKeys.contains(podKey);
+    }
+
+    /** Returns a view, which may be iterated during changes. */
+    Set<String> getRootKeys() {
+        return Collections.unmodifiableSet(podKeys);
     }
 
     public synchronized Cursor createCursor() {

@@ -177,7 +177,13 @@ final class Node implements AutoCloseable {
 
     private Consumer<Router> createOperatorRoutes(NodeMetrics metrics, CoordinatorClients coordinators) {
         Consumer<Router> routes = new OperatorEndpoints(
-                api.authenticator, membership, logStore, api.forwarder, coordinators, this::getLoad)::addRoutes;
+                api.authenticator,
+                membership,
+                logStore,
+                api.forwarder,
+                coordinators,
+                this::getLoad,
+                engineLayer.podFetcher::listPodPatternAdvice)::addRoutes;
         return routes.andThen(new HealthEndpoints(api.readiness, metrics.getRegistry())::addRoutes)
                 .andThen(new StaticResources()::addRoutes);
     }

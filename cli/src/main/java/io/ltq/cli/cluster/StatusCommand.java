@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 import io.ltq.api.Json;
 import io.ltq.cli.ExitCodes;
 import io.ltq.cli.output.Terminal;
+import io.ltq.fetch.PodPatternAdvice;
 import io.ltq.server.operator.ClusterStatus;
 import io.ltq.server.operator.NodeLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,7 +22,8 @@ import picocli.CommandLine.Option;
 /** Prints the state of a running cluster. */
 @Command(
         name = "status",
-        description = "Show the nodes and zones, their load, whether each is safe to stop, and the hottest pods.",
+        description =
+                "Show the nodes and zones, their load, whether each is safe to stop, the hottest pods, and missing pod patterns.",
         footer = {
             "%nExample, in a rolling upgrade:",
             "  ltq cluster status --server $URL --operator-token-file token --safe-to-stop node-2 && systemctl stop ltq-node"
@@ -136,5 +139,21 @@ final class StatusCommand implements Callable<Integer> {
                             "%10d %8d  %s%n",
                             pod.demandPerSecond(), pod.queueLength(), Terminal.escapeText(pod.pod())));
         }
+        printPodPatternAdvice(requireNonNullElse(status.podPatternAdvice(), List.of()));
+    }
+
+    private static void printPodPatternAdvice(List<PodPatternAdvice> advice) {
+        if (advice.isEmpty()) {
+            return;
+        }
+        System.out.printf("%n%10s  %s%n", "PODS FOUND", "MISSING POD PATTERN");
+        advice.forEach(entry ->
+                System.out.printf("%10d  %s%n", entry.discoveredPodCount(), Terminal.escapeText(entry.podPattern())));
+        System.out.printf(
+                "%nEach of these origins gives all its undiscovered pods 10 requests a second together. If each * stands for a pod,%n"
+                        + "add the patterns with ltq cluster policy, and add this line to node.properties or extend the existing one:%n"
+                        + "pod-pattern = %s%n",
+                Terminal.escapeText(
+                        advice.stream().map(PodPatternAdvice::podPattern).collect(Collectors.joining(","))));
     }
 }

@@ -11,8 +11,9 @@ import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 final class PodContainers {
     /**
      * The system property that turns the inference on. It raises a homepage's coverage at an origin without a pod pattern from 6% to
-     * 89% or more. It is off because a storage around the others, whose root does not say so, gets one burst above the pod limit. Turn
-     * it on only if no server has overlapping storages. See journal/inferred-pod-patterns.md.
+     * 89% or more. It is off because no request can rule out a storage around the others, which then gets one burst above the pod
+     * limit. Turn it on only if every reachable server keeps its storages apart, as the Solid Protocol requires, and declaring the
+     * patterns that {@link io.ltq.fetch.PodPatternAdvice} lists is impractical. See journal/inferred-pod-patterns.md.
      */
     static final String INFERENCE_PROPERTY = "ltq.inferPodPatterns";
 

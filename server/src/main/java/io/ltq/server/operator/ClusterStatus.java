@@ -1,6 +1,7 @@
 package io.ltq.server.operator;
 
 import io.ltq.fetch.PodLoad;
+import io.ltq.fetch.PodPatternAdvice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param zones null if no member has a zone
  * @param zoneWarnings why the loss of a zone would stop the cluster; null if no member has a zone
+ * @param podPatternAdvice the missing pod patterns, the most useful first; null from a node of version 0.3.0
  */
 public record ClusterStatus(
         List<NodeStatus> nodes,
@@ -17,7 +19,8 @@ public record ClusterStatus(
         long ledgerCount,
         long underReplicatedLedgerCount,
         @Nullable List<ZoneStatus> zones,
-        @Nullable List<String> zoneWarnings) {
+        @Nullable List<String> zoneWarnings,
+        @Nullable List<PodPatternAdvice> podPatternAdvice) {
     /**
      * One member.
      *

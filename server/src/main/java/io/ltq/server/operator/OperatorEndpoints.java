@@ -17,6 +17,7 @@ import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.cluster.membership.view.VersionedPolicy;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.PodLoad;
+import io.ltq.fetch.PodPatternAdvice;
 import io.ltq.server.auth.Authenticator;
 import io.ltq.server.auth.TrustedIssuers;
 import io.ltq.server.http.ApiCall;
@@ -54,6 +55,7 @@ public final class OperatorEndpoints {
     private final Forwarder forwarder;
     private final CoordinatorClients coordinators;
     private final Supplier<NodeLoad> localLoad;
+    private final Supplier<List<PodPatternAdvice>> podPatternAdvice;
     private final DownNodes downNodes = new DownNodes();
 
     public OperatorEndpoints(
@@ -62,13 +64,15 @@ public final class OperatorEndpoints {
             BookKeeperLogStore logStore,
             Forwarder forwarder,
             CoordinatorClients coordinators,
-            Supplier<NodeLoad> localLoad) {
+            Supplier<NodeLoad> localLoad,
+            Supplier<List<PodPatternAdvice>> podPatternAdvice) {
         this.authenticator = authenticator;
         this.membership = membership;
         this.logStore = logStore;
         this.forwarder = forwarder;
         this.coordinators = coordinators;
         this.localLoad = localLoad;
+        this.podPatternAdvice = podPatternAdvice;
         membership.addListener(this::recordMembers);
         recordMembers();
     }
@@ -116,14 +120,16 @@ public final class OperatorEndpoints {
                         .map(address -> call.getContext().executeBlocking(() -> probeCoordinator(address), false))
                         .toList()
                 : List.of();
-        return Future.all(Future.all(probes), Future.all(coordinatorProbes))
+        Future<List<PodPatternAdvice>> advice = call.getContext().executeBlocking(podPatternAdvice::get, false);
+        return Future.all(Future.all(probes), Future.all(coordinatorProbes), advice)
                 .compose(all -> call.adaptFuture(logStore.reportReplication(node -> isReady(node, loads))))
                 .compose(replication -> call.sendJson(createClusterStatus(
                         members,
                         formerMembers,
                         loads,
                         replication,
-                        Lists.transform(coordinatorProbes, Future::result))));
+                        Lists.transform(coordinatorProbes, Future::result),
+                        advice.result())));
     }
 
     private static boolean hasZones(List<Member> members) {
@@ -152,7 +158,8 @@ public final class OperatorEndpoints {
             List<ClusterStatus.DownNode> formerMembers,
             Map<Member, NodeLoad> loads,
             ReplicationReport replication,
-            List<ZoneLayout.Coordinator> coordinators) {
+            List<ZoneLayout.Coordinator> coordinators,
+            List<PodPatternAdvice> advice) {
         List<ClusterStatus.NodeStatus> nodes = members.stream()
                 .map(member -> new ClusterStatus.NodeStatus(
                         member.nodeId(),
@@ -177,7 +184,8 @@ public final class OperatorEndpoints {
                         ? null
                         : layout.listZones(zone ->
                                 !replication.requiredZones().contains(zone) && !isNeededForKeys(zone, members, loads)),
-                layout == null ? null : layout.listWarnings());
+                layout == null ? null : layout.listWarnings(),
+                advice);
     }
 
     /** Without {@code zone}, a key needs both its other registrars, which may be any members of the other zones. */

@@ -23,7 +23,7 @@ class OperatorEndpointsTest {
         Map<Member, NodeLoad> loads = Map.of(importer, createLoad("source"), source, createLoad());
 
         ClusterStatus status = OperatorEndpoints.createClusterStatus(
-                List.of(importer, source), List.of(), loads, createReport(), List.of());
+                List.of(importer, source), List.of(), loads, createReport(), List.of(), List.of());
 
         assertThat(status.nodes())
                 .filteredOn(ClusterStatus.NodeStatus::safeToStop)
@@ -94,7 +94,7 @@ class OperatorEndpointsTest {
             coordinators.add(new ZoneLayout.Coordinator(
                     "coordinator-" + coordinators.size(), isVoting ? parseZone(word) : null, isVoting));
         }
-        return OperatorEndpoints.createClusterStatus(members, List.of(), loads, report, coordinators);
+        return OperatorEndpoints.createClusterStatus(members, List.of(), loads, report, coordinators, List.of());
     }
 
     private static String parseZone(String word) {
