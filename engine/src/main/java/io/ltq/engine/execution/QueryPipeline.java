@@ -134,6 +134,7 @@ final class QueryPipeline {
                         refreshPlan,
                         fetcher,
                         query.getRule().scope(),
+                        query.getSeeds(),
                         services.getTimeSource(),
                         services.podKeys(),
                         dictionary,

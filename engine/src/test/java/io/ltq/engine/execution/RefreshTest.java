@@ -163,7 +163,9 @@ class RefreshTest {
     void readsChangedDocumentInAnySpellingWithoutPrevious() {
         web.putResponse("a", SimulatedWeb.createRedirect("c"));
         simulation.runQuery(createRequest().setChanged(List.of("HTTPS://Pods.test:443/%61")));
-        assertThat(web.getUncachedPaths()).endsWith("a", "c");
+        // The changed URL is requested as it is spelled, since a document's relative IRIs resolve against that
+        // spelling.
+        assertThat(web.getUncachedPaths()).containsExactly("HTTPS://Pods.test:443/%61", "a", "c");
     }
 
     @ParameterizedTest
@@ -230,6 +232,31 @@ class RefreshTest {
         assertThat(Simulation.summarizeManifest(query)).containsOnlyKeys("me", "a", "b");
         assertThat(Simulation.getEnd(query).status()).isEqualTo(Completeness.COMPLETE);
         assertThat(listReusedPaths(query)).isEmpty();
+    }
+
+    @Test
+    void requestsChangedUrlOutsideScopeOnlyIfRedirectLeadsThere() {
+        web.putResponse("a", SimulatedWeb.createRedirect("target"));
+        simulation.runQuery(createScopedRequest("a").setChanged(listUrls("b", "unreached", "target")));
+        assertThat(web.getRequestedPaths()).containsExactly("me", "a", "target");
+        assertThat(web.getUncachedPaths()).containsExactly("target");
+    }
+
+    @Test
+    void requestsChangedSeedOutsideScopeFirst() {
+        web.putResponse("moved", SimulatedWeb.createRedirect("me"));
+        simulation.runQuery(
+                createScopedRequest("a").setSeeds(listUrls("me", "moved")).setChanged(listUrls("moved")));
+        assertThat(web.getUncachedPaths()).containsExactly("moved", "me");
+    }
+
+    @Test
+    void readsNewTargetOfChangedUrlOutsideScopeThatPreviousQueryReached() {
+        web.putResponse("b", SimulatedWeb.createRedirect("outside"));
+        QueryHandle first = simulation.runQuery(createScopedRequest("a", "b"));
+        web.putResponse("outside", SimulatedWeb.createRedirect("a"));
+        refreshQuery(first, createScopedRequest("a", "b").setReuseSeconds(10).setChanged(listUrls("outside")));
+        assertThat(web.getUncachedPaths()).containsExactly("outside", "a");
     }
 
     @Test
@@ -326,6 +353,10 @@ class RefreshTest {
                 .setTimeoutMs(1_000));
         assertThat(Simulation.getEnd(query).reasons()).containsKey(Reason.DEADLINE);
         assertThat(simulation.getScheduler().getElapsedMillis()).isLessThan(1_600);
+    }
+
+    private static QueryRequest.Builder createScopedRequest(String... paths) {
+        return createRequest().setReachability(new Reachability(Reachability.Rule.QUERY, null, listUrls(paths)));
     }
 
     private static QueryRequest.Builder createRequest() {

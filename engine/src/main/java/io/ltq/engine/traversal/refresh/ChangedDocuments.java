@@ -12,11 +12,12 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request's {@code changed} URLs and their <em>successors</em>, which are redirect targets and later pages, in any spelling.
- * Another link may reach a successor first, and a query reads each URL once. So every changed URL is requested at the start,
+ * Another link may reach a successor first, and a query reads each URL once. So the changed URLs are requested at the start,
  * and the set is <em>resolved</em> once all responses are known. Confined to the query's thread, apart from {@link #addResult}.
  */
 final class ChangedDocuments {
@@ -24,17 +25,27 @@ final class ChangedDocuments {
     private static final int MAX_REQUEST_COUNT = 4 * QueryRequest.MAX_CHANGED_COUNT;
 
     private final Set<String> normalizedUrls = new HashSet<>();
+    /** The part of {@link #normalizedUrls} that has been in {@link #unrequestedUrls}. */
+    private final Set<String> queuedUrls = new HashSet<>();
+
     private final Queue<String> unrequestedUrls = new ArrayDeque<>();
     private final Queue<FetchResult> unreadResults = new ConcurrentLinkedQueue<>();
     private int requestCount;
     private int resolvedCount;
     private int failedCount;
 
-    ChangedDocuments(List<String> iris) {
+    /** A URL that {@code isRequestable} rejects counts as changed, but is requested here only as a successor. */
+    ChangedDocuments(List<String> iris, Predicate<String> isRequestable) {
         iris.stream()
                 .map(DocumentScope::findDocumentUrl)
                 .filter(Objects::nonNull)
-                .forEach(this::addUrl);
+                .forEach(url -> {
+                    if (isRequestable.test(url)) {
+                        addUrl(url);
+                    } else {
+                        normalizedUrls.add(DocumentScope.normalizeUrl(url));
+                    }
+                });
     }
 
     boolean containsUrl(String url) {
@@ -52,7 +63,9 @@ final class ChangedDocuments {
     }
 
     void addUrl(String url) {
-        if (normalizedUrls.add(DocumentScope.normalizeUrl(url))) {
+        String normalizedUrl = DocumentScope.normalizeUrl(url);
+        normalizedUrls.add(normalizedUrl);
+        if (queuedUrls.add(normalizedUrl)) {
             unrequestedUrls.add(url);
         }
     }

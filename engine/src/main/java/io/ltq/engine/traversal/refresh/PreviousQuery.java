@@ -37,6 +37,10 @@ public final class PreviousQuery {
         return allowsReuse;
     }
 
+    boolean hasRetained(String url) {
+        return documents != null && documents.findDocument(url) != null;
+    }
+
     /** May be called once. */
     Stream<String> streamReadUrls() {
         return readUrls;

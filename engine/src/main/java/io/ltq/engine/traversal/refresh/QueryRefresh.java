@@ -20,10 +20,13 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,7 @@ public final class QueryRefresh implements DocumentFetcher {
             RefreshPlan plan,
             DocumentFetcher fetcher,
             DocumentScope scope,
+            List<String> seeds,
             TimeSource time,
             UnaryOperator<String> podKeys,
             TermDictionary dictionary,
@@ -88,7 +92,17 @@ public final class QueryRefresh implements DocumentFetcher {
         this.scope = scope;
         this.time = time;
         PreviousQuery previous = plan.previous();
-        changed = new ChangedDocuments(plan.request().changed());
+        Set<String> normalizedSeedUrls = (plan.request().changed().isEmpty() ? Stream.<String>empty() : seeds.stream())
+                .map(DocumentScope::findDocumentUrl)
+                .filter(Objects::nonNull)
+                .map(DocumentScope::normalizeUrl)
+                .collect(Collectors.toSet());
+        // Seeds and redirect targets are exempt from the scope.
+        changed = new ChangedDocuments(
+                plan.request().changed(),
+                url -> isInScope(scope, url)
+                        || normalizedSeedUrls.contains(DocumentScope.normalizeUrl(url))
+                        || (previous != null && previous.hasRetained(url)));
         listedUrls = plan.prefetch().iterator();
         previousUrls = (previous == null ? Stream.<String>empty() : previous.streamReadUrls()).iterator();
     }
@@ -262,11 +276,13 @@ public final class QueryRefresh implements DocumentFetcher {
                 || (prefetches.getPrefetchCount() < QueryRequest.MAX_PREFETCH_COUNT && previousUrls.hasNext());
     }
 
-    private boolean shouldPrefetch(String url, @Nullable PredicateSet predicates) {
+    private static boolean isInScope(DocumentScope scope, String url) {
         byte[] bytes = url.getBytes(UTF_8);
-        return scope.containsUrl(bytes, 0, bytes.length)
-                && !changed.containsUrl(url)
-                && findReusable(url, predicates) == null;
+        return scope.containsUrl(bytes, 0, bytes.length);
+    }
+
+    private boolean shouldPrefetch(String url, @Nullable PredicateSet predicates) {
+        return isInScope(scope, url) && !changed.containsUrl(url) && findReusable(url, predicates) == null;
     }
 
     private @Nullable RetainedDocument findReusable(String url, @Nullable PredicateSet predicates) {
