@@ -10,6 +10,7 @@ import io.ltq.fetch.TestServer.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,14 +36,18 @@ class DirectOriginTest extends LoopbackFixture {
                 return System.currentTimeMillis();
             }
         };
-        TestServer server = startServer(protocol, call -> {});
+        AtomicInteger callCount = new AtomicInteger();
+        TestServer server = startServer(protocol, call -> {
+            if (callCount.incrementAndGet() == expectedCallCount) {
+                slowedAtNanos = System.nanoTime();
+            }
+        });
         setDirectOrigin(isDirect ? server.getOrigin() : "https://other.test");
         startQuery(createUrls(21, index -> server.getOrigin() + "/pod/" + index), null);
         await().until(() -> server.calls.size() == 10);
         server.calls.get(9).sendTurtle();
-        await().until(() -> server.calls.size() >= 11);
+        await().until(() -> server.calls.size() == expectedCallCount);
 
-        slowedAtNanos = System.nanoTime();
         server.calls.subList(0, 9).stream().toList().forEach(Call::sendTurtle);
 
         await().during(Duration.ofMillis(300)).until(() -> server.calls.size() == expectedCallCount);

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A server that is slow or silent as a whole. See journal/failing-providers.md. */
 class FailingProviderTest extends LoopbackFixture {
+    private static final long MAX_DETECTION_NANOS = MILLISECONDS.toNanos(5_500);
+
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final AtomicInteger podCount = new AtomicInteger();
 
@@ -64,12 +66,16 @@ class FailingProviderTest extends LoopbackFixture {
         timer.scheduleAtFixedRate(() -> startQuery(createPodUrls(healthyOrigin, 10), null), 0, 100, MILLISECONDS);
 
         try {
-            await().atMost(GENEROUS_TIMEOUT_MS, MILLISECONDS).untilAsserted(() -> {
-                List<FetchResult> results = fetchDocuments(createPodUrls(silentOrigin, 20), null);
-                assertMissed(results.get(0), Reason.TIMEOUT);
-                assertThat(results.subList(1, results.size()))
-                        .containsOnly(new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
-            });
+            long startNanos = System.nanoTime();
+            while (System.nanoTime() - startNanos < MAX_DETECTION_NANOS) {
+                fetchDocuments(createPodUrls(silentOrigin, 20), null);
+            }
+
+            List<FetchResult> results = fetchDocuments(createPodUrls(silentOrigin, 20), null);
+
+            assertMissed(results.get(0), Reason.TIMEOUT);
+            assertThat(results.subList(1, results.size()))
+                    .containsOnly(new FetchResult.Missed(Reason.POD_UNAVAILABLE, 0));
         } finally {
             resumption.complete(null);
         }

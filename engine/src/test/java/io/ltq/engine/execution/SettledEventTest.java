@@ -78,10 +78,15 @@ class SettledEventTest {
 
     @Test
     void waitsForChangedDocument() {
-        setDelays(Map.of("slow/1", 5_000, "a/1", 1_500));
-        runQuery(Simulation.createRequest(VALUES).setChanged(List.of(ORIGIN + "a/1")));
-        // The query waits 1 s for the changed URL. Unlike an owner, this web does not join the second request for it.
-        assertThat(settledAtMillis).isBetween(2_510L, 2_600L);
+        // As at an owner, a second request for the changed URL joins the first, which was sent at the start.
+        web.setDelayMillis(path -> switch (path) {
+            case "a/1" -> 1_510 - (int) simulation.getScheduler().getElapsedMillis();
+            case "slow/1" -> 2_500;
+            default -> 10;
+        });
+        // The other requests wait 1 s for the changed URL, so the default settleMs would end after 1,600 ms.
+        runQuery(Simulation.createRequest(VALUES).setSettleMs(50).setChanged(List.of(ORIGIN + "a/1")));
+        assertThat(settledAtMillis).isBetween(1_510L, 1_600L);
     }
 
     /** Only five prefetches of a pod are sent at once. */
