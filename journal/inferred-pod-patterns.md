@@ -14,6 +14,18 @@ The first version took a 401 without a `Link` field for confirmation, and an ind
 confirms now. If an inferred pod's response still names a storage around it, that pod is merged into the storage, and nothing more is inferred there.
 An inferred pod is split from the origin like a discovered one, so it is charged with its recent requests.
 
+## Why it cannot be on by default
+Take two servers with the same users' storages. At A, the other directories are further users' storages. At B, they belong to one storage around all others, whose root and absent
+resources name no storage. Until one of those directories is requested, both answer alike, whatever is probed. So a client that requests more than ten unknown directories in a second at A
+does so at B, and breaks the limit there. B violates the Solid Protocol, but so does any server with a root storage beside its pods, and the limit holds for B today.
+
+Probing a random directory or `/.well-known/solid` would catch more such servers, and a slow ramp would shrink the burst. Neither excludes it, so neither was built.
+
+## Advice
+`PodPatternAdvice` groups the discovered roots by container. Every node has those roots, so the status needs no further message or request. It ranks by their number, which grows by up to ten
+a second while the origin's shared limit is in use. It omits a container within a known storage, and one whose name has characters that a shell or a properties file would interpret.
+A provider with a subdomain per pod gets no advice: its coverage needs no pattern, though its connections do.
+
 ## Options
 | Option | Verdict |
 | --- | --- |
@@ -26,7 +38,7 @@ An inferred pod is split from the origin like a discovered one, so it is charged
 
 ## What remains
 - A server that overlaps its storages, and answers the outer one's root with 404 or a page that names no storage, got 60 requests in a second to that storage (`providers-hidden-root-storage`).
-  Before its first response, such a directory looks like any user's, so no inference can exclude that burst. This is why it is off. Logging the pattern as advice, without applying it, would be safe.
-- One event loop serves an undeclared origin, so a large provider still needs its pattern. `ltq cluster status` does not name such origins.
+  Before its first response, such a directory looks like any user's, so no inference can exclude that burst. This is why it is off.
+- One event loop serves an undeclared origin, so a large provider still needs its pattern.
 - A member that holds several storages, such as `/teams/`, becomes one pod unless one of them was discovered first. That is slower, and within the limit.
 - A container with capital letters or escapes in its path is not inferred.

@@ -16,6 +16,10 @@ An independent review, run by a model, compared each with the code at 9a765811. 
 | `AdmissionPolicyTest.refusesComputationWhileRunningQueriesExceedTheirEstimates` | The case of 50 ms is back, and passes |
 | `BodyBacklogTest.fetchesAllBodiesFromServerThatLimitsStreamResets` | Fewer than 4,096 requests for 2,048 documents. Five runs, two of them on one shared core, made 2,367 to 2,547 |
 | `TurtleFuzzTest.agreesWithJenaOnValidDocuments` | 3,000 seeds, which pass |
+| `FailingProviderTest.skipsPodsOfSilentServerUntilItReacts` | The first query that starts after 5.5 s of silence is skipped, where 0bfd160c accepted any within 30 s. Both protocols remain. That commit's order of responses is the harder one |
+| `DirectOriginTest.countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin` | The exact count instead of `>= 11`: 20 at a direct origin, which 4af6c9f5 made free its ten permits together, and otherwise 11. The server's handler slows the clock, so no poll races with it |
+| `SettledEventTest.waitsForChangedDocument` | 1,510 to 1,600 ms again. The 2,510 came from the simulated web, which did not join the second request as an owner does. It sets `settleMs` to 50, since the other requests now start 1 s later |
+| `RefreshTest.readsChangedDocumentInAnySpellingWithoutPrevious` | The exact list instead of `endsWith`. It has one more entry than before 8aa2276e: a changed URL is requested at once, in its own spelling |
 
 ## The strict form was wrong
 
@@ -28,6 +32,7 @@ An independent review, run by a model, compared each with the code at 9a765811. 
 | `IdempotencyTest` holds a query on each node | That is setup: an idle node admits one query, or it could stay `busy` for good. The cause of the refusal is asserted |
 | `LargeDocumentTest` repeats its concurrent queries after `busy` | They overload one node on purpose, so `busy` is correct. Every accepted query must be complete |
 | `BatchingTest`, 34 ms instead of 10; the lower bounds of `ShardBalancingTest` | They state a tuning constant and a rule that were changed on purpose, and no promise. Both run on a simulated clock |
+| `ShardBalancingTest` since 3d18d3ac: a saturated member keeps 11-14%, not 5-11%, and utilizations need not become equal | Both asserted [equal utilization](../shard-balancing.md#only-when-a-node-falls-behind), whose handovers made queries late on 20 machines. The member must still have no delay after 40 s, the new interval is narrower, and members that keep up may now move no shard at all |
 | `WarmUpTest`, 120 s instead of 60 | It is another test, with two whole nodes, and the limit only detects a hang |
 | `PromiseChecker` accepts `deadline` at a hot pod | Without any fault, 29 of 30 seeds have one. [A short queue is never shed](../hot-pods.md#shedding), so a link that is found late can outlast the deadline. The pod limit is the cause, and the contract's `deadline` describes it. The manual had omitted this case |
 | `ClusterAdmissionTest` gives a greedy user 40%, not 35% | It gets 37.4%, beside 70% for the others. `CAPACITY` is no hard limit: 0.03% of the others' queries are refused, and the p99 latency ratios are 1.35 and 1.34 against the bound of 1.5. The test now also bounds the greedy user's latency, which is what promise 5 protects |
