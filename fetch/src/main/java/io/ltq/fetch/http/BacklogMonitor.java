@@ -66,6 +66,7 @@ final class BacklogMonitor {
 
     private static void reviewExchanges(OriginPool pool, boolean excused, long nowNanos) {
         long silenceNanos = pool.opener.measureSilenceNanos(nowNanos);
+        pool.opener.retestSilentOrigin();
         pool.client.silentServers.recordSilence(pool.endpoint, silenceNanos);
         long intervalNanos = nowNanos - Math.max(pool.lastReviewNanos, pool.backlogStartNanos);
         if (silenceNanos == 0 && intervalNanos < QUEUE_REVIEW_NANOS) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class ConnectionHistory {
     private final CopyOnWriteArrayList<String> failedNamedOrigins = new CopyOnWriteArrayList<>();
     private final Set<String> listedIssuerOrigins = ConcurrentHashMap.newKeySet();
     private final Map<String, ServerQueue> queuesByProvider = new ConcurrentHashMap<>();
+    private final AtomicInteger pathFailureCount = new AtomicInteger();
     private volatile @Nullable String connectedOrigin;
 
     /** Only the origins and providers that the policy names have pods on several event loops. */
@@ -49,6 +51,15 @@ final class ConnectionHistory {
                 && failedNamedOrigins.size() < MAX_FAILED_NAMED_COUNT) {
             failedNamedOrigins.addIfAbsent(rules.origin());
         }
+    }
+
+    /** Records that TCP has given up on a connection. */
+    void recordPathFailure() {
+        pathFailureCount.incrementAndGet();
+    }
+
+    int getPathFailureCount() {
+        return pathFailureCount.get();
     }
 
     void recordConnection(String origin) {

@@ -47,6 +47,7 @@ final class ConnectionOpener {
     private long lastFailureNanos = -TRANSIT_NANOS;
     private long lastRefusalNanos = -LATE_NANOS;
     private long lastEstablishedNanos = -1;
+    private long lastStartNanos = -1;
 
     ConnectionOpener(OriginPool pool, PodHttpClient client) {
         this.pool = pool;
@@ -67,19 +68,22 @@ final class ConnectionOpener {
             if (client.clock.getNanos() < lastFailureNanos + TICK_NANOS) {
                 return false;
             }
-            if (!client.tryReserveConnection(pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
-                lastRefusalNanos = client.clock.getNanos();
+            if (!tryStartAttempt()) {
                 return false;
             }
-            long nowNanos = client.clock.updateTime();
-            // An attempt that begins soon after the previous one ended continues its silence.
-            if (getAttemptCount() == 0 && nowNanos - lastFailureNanos >= TRANSIT_NANOS) {
-                recordProgress(0, nowNanos);
-            }
-            addActiveCount(1);
-            new Attempt(nowNanos).startConnecting();
         }
         return neededCount <= acceptLimit;
+    }
+
+    /** Starts one more attempt just before a silence can time out, since TCP may not have repeated a SYN since the path recovered. */
+    void retestSilentOrigin() {
+        long overdueNanos = evidence.getSilenceNanos(evidence, client.clock) - SILENCE_NANOS;
+        if (overdueNanos >= 0
+                && getAttemptCount() > 0
+                && pool.getWaitingCount() > 0
+                && lastStartNanos < client.clock.getDrainedNanos() - overdueNanos) {
+            tryStartAttempt();
+        }
     }
 
     /** Returns whether the node's connection limit has prevented an attempt in the last second, or is reached now. */
@@ -96,6 +100,21 @@ final class ConnectionOpener {
             evidence.expectReaction(nowNanos);
         }
         return Math.max(0, evidence.getSilenceNanos(evidence, client.clock) - TRANSIT_NANOS);
+    }
+
+    private boolean tryStartAttempt() {
+        if (!client.tryReserveConnection(pool.getEstablishedCount() + getAttemptCount(), pool.getWaitingCount())) {
+            lastRefusalNanos = client.clock.getNanos();
+            return false;
+        }
+        lastStartNanos = client.clock.updateTime();
+        // An attempt that begins soon after the previous one ended continues its silence.
+        if (getAttemptCount() == 0 && lastStartNanos - lastFailureNanos >= TRANSIT_NANOS) {
+            recordProgress(0, lastStartNanos);
+        }
+        addActiveCount(1);
+        new Attempt(lastStartNanos).startConnecting();
+        return true;
     }
 
     private void recordProgress(int stepCount, long nowNanos) {

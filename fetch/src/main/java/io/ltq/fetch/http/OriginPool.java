@@ -256,8 +256,8 @@ final class OriginPool {
 
     /** Reacts to a connection on which TCP has given up, and returns the failure of its requests. */
     Failure handlePathFailure() {
-        client.lastPathFailureNanos = client.clock.updateTime();
-        if (evidence.recordPathFailure(client.lastPathFailureNanos)) {
+        client.resources.connectionHistory.recordPathFailure();
+        if (evidence.recordPathFailure(client.clock.updateTime())) {
             return new Failure(Failure.Kind.REFUSED, "The network path to the server is congested");
         }
         // Each idle connection to a lost host would hold a retry until TCP gives up again.

@@ -92,8 +92,9 @@ public final class PodHttpClient implements AutoCloseable {
     int connectingPoolCount;
     /** When this process may last have been cut off from the network, or -1. */
     long lastOwnOutageNanos = -1;
-    /** When TCP last gave up on a connection to any origin, or -1. */
-    long lastPathFailureNanos = -1;
+
+    private long lastPathFailureNanos = -1;
+    private int pathFailureCount;
 
     /** {@code workListener} runs whenever there is something new to send. */
     public PodHttpClient(
@@ -235,6 +236,16 @@ public final class PodHttpClient implements AutoCloseable {
         connector.close();
     }
 
+    /** Returns when this loop noticed that TCP had last given up on a connection of any loop, or -1. */
+    long readLastPathFailureNanos() {
+        int count = resources.connectionHistory.getPathFailureCount();
+        if (count != pathFailureCount) {
+            pathFailureCount = count;
+            lastPathFailureNanos = clock.getNanos();
+        }
+        return lastPathFailureNanos;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -344,6 +355,7 @@ public final class PodHttpClient implements AutoCloseable {
         long period = Math.floorDiv(clock.getMonotonicNanos(), MAX_TICK_NANOS);
         if (period != lastReviewPeriod) {
             lastReviewPeriod = period;
+            readLastPathFailureNanos();
             monitoredConnections.removeIf(connection -> !connection.checkUnconfirmedRequests());
             for (UnreadRequests requests : List.copyOf(unreadRequests.values())) {
                 if (!requests.reviewEntries(clock.getNanos())) {

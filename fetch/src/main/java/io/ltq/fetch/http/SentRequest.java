@@ -97,7 +97,7 @@ abstract class SentRequest implements Exchange.Handle {
         return deliveredUntilNanos < connection.client.lastOwnOutageNanos
                 || deliveredUntilNanos < connection.getEvidence().getPathRecoveryNanos()
                 || connection.getEvidence().isStalledAlone()
-                || (hasHead() && deliveredUntilNanos < connection.client.lastPathFailureNanos);
+                || (hasHead() && deliveredUntilNanos < connection.client.readLastPathFailureNanos());
     }
 
     /** Records that the server's kernel has acknowledged the request by {@code nowNanos}, one review at most after a transit. */

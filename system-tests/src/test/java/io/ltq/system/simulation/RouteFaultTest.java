@@ -1,5 +1,6 @@
 package io.ltq.system.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +20,7 @@ import io.ltq.system.simulation.os.Host;
 import io.ltq.system.simulation.os.Network;
 import io.ltq.system.simulation.os.SimulatedProcess;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +40,7 @@ class RouteFaultTest {
     private final Host serverHost = network.addHost("127.0.2.1", ofMillis(20));
     private final String origin = "http://" + serverHost.getAddress();
     private final SimulatedProcess process = new SimulatedProcess(nodeHost);
-    private final EventLoopGroup eventLoop = process.createThreads(1);
+    private EventLoopGroup eventLoop = process.createThreads(1);
     private final List<CompletableFuture<FetchResult>> results = new ArrayList<>();
     private final List<String> arrivedPaths = new ArrayList<>();
     private PodServer server;
@@ -280,6 +282,40 @@ class RouteFaultTest {
         assertThat(earlier).isCompletedWithValue(new FetchResult.Missed(Reason.UNREACHABLE, 0, "Connection refused"));
     }
 
+    /** The two pods are on different event loops. The server repeats the rest of the body only after the fetch timeout. */
+    @Test
+    void repeatsRequestWhoseBodyWasCutByALossThatOnlyAnotherEventLoopNoticed() {
+        eventLoop = process.createThreads(2);
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "../other/first");
+        simulation.runFor(ofMillis(400));
+        requestDocument(fetcher, "large");
+        CompletableFuture<FetchResult> large = results.remove(1);
+        simulation.runUntil(() -> arrivedPaths.contains("/pod/large"));
+
+        network.dropPackets(path -> path.source().equals(nodeHost), ofSeconds(2));
+        requestDocument(fetcher, "../other/second");
+
+        assertAllAnswered();
+        simulation.runUntil(large::isDone);
+        assertThat(large.join()).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    /** The silence begins with the attempt for the second request. TCP repeats no SYN between the loss's end and the third's timeout. */
+    @Test
+    void connectsAfterALossThatIsShorterThanTheFetchTimeout() {
+        PodFetcher fetcher = startFetcher(false);
+        requestDocument(fetcher, "first");
+        simulation.runFor(ofMillis(150));
+        network.dropPackets(path -> path.source().equals(nodeHost), ofMillis(2900));
+        requestDocument(fetcher, "second");
+        simulation.runFor(ofMillis(335));
+
+        requestDocument(fetcher, "third");
+
+        assertAllAnswered();
+    }
+
     /** Asserts that the request that {@code session} has just made costs its query one fetch timeout. */
     private void assertExtendedBeyondFetchTimeout(FetchSession session) {
         long startNanos = simulation.getNanos();
@@ -306,8 +342,7 @@ class RouteFaultTest {
                 serverHost,
                 (request, call) -> {
                     arrivedPaths.add(request.uri());
-                    call.sendResponse(
-                            PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]), ofMillis(100));
+                    call.sendResponse(createResponse(request.uri()), ofMillis(100));
                 },
                 http2);
         FetchPolicy policy = new FetchPolicy(
@@ -334,6 +369,17 @@ class RouteFaultTest {
             }
         };
         return process.runMain(() -> new PodFetcher(FetchConfig.DEFAULT, () -> policy, authority, eventLoop, process));
+    }
+
+    /** The large body exceeds TCP's initial window. */
+    private static FullHttpResponse createResponse(String path) {
+        if (!path.endsWith("/large")) {
+            return PodServer.createResponse(HttpResponseStatus.NOT_FOUND, new byte[0]);
+        }
+        FullHttpResponse response = PodServer.createResponse(
+                HttpResponseStatus.OK, " ".repeat(20_000).getBytes(UTF_8));
+        response.headers().set("content-type", "text/turtle");
+        return response;
     }
 
     private FetchSession requestDocument(PodFetcher fetcher, String name) {
