@@ -107,6 +107,7 @@ are less strict than they once were.
 - [Admission](admission.md)
 - [Admission by a window of work](admission-window.md)
 - [Admission by the median node](admission-median.md)
+- [Admission through transient delays](admission-transients.md)
 - [Cold start](cold-start.md)
 - [The operating point under overload](overload.md)
 - [Expensive queries](expensive-queries.md)

@@ -372,7 +372,8 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 peer.member(),
                 new PeerLoad(
-                        new LoadReport(0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
+                        new LoadReport(0, 0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
+                        0));
         String path = await().until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() == 201)
                 .getHeader("Location");
         assertThat(executor.client().get(path).getJson().path("node").asText())
@@ -401,7 +402,8 @@ class QueryRoutingTest {
         cluster.peerLoads.put(
                 silent,
                 new PeerLoad(
-                        new LoadReport(0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(), 0));
+                        new LoadReport(0, 0, 0, 0, 40_000, 0, LoadReport.Load.NONE, LoadReport.Load.NONE).encodeBytes(),
+                        0));
 
         await().atMost(Duration.ofSeconds(30))
                 .until(() -> executor.client().runQuery(selectValues("1")), reply -> reply.status() != 429)

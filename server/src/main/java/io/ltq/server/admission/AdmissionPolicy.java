@@ -150,6 +150,9 @@ final class AdmissionPolicy {
     private final MovingAverage utilization = new MovingAverage(FLIGHT_SECONDS, 0);
     private final MovingAverage throttledRate = new MovingAverage(FLIGHT_SECONDS, 0);
     private double intervalThrottledWork;
+    private final MovingAverage finishedRate = new MovingAverage(FLIGHT_SECONDS, 0);
+    private double intervalFinishedWork;
+    private final LastingDelay lastingDelay = new LastingDelay();
 
     /** A leaky bucket of the computation admitted per query loop. */
     private double computationSeconds;
@@ -165,7 +168,7 @@ final class AdmissionPolicy {
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
     private double idlePeerRate;
 
-    private LoadReport cluster = new LoadReport(0, 0, 0, 0, Load.NONE, Load.NONE);
+    private LoadReport cluster = new LoadReport(0, 0, 0, 0, 0, 0, Load.NONE, Load.NONE);
 
     AdmissionPolicy(int coreCount, int queryLoopCount, double maxUtilization) {
         this.coreCount = coreCount;
@@ -241,9 +244,9 @@ final class AdmissionPolicy {
     }
 
     synchronized void recordUsage(Ticket ticket, QueryUsage usage) {
-        if (ticket.isVeryLarge()) {
-            intervalThrottledWork += Math.max(0, usage.getDoneWork() - ticket.usage.getDoneWork());
-        }
+        double finishedWork = Math.max(0, usage.getDoneWork() - ticket.usage.getDoneWork());
+        intervalFinishedWork += finishedWork;
+        intervalThrottledWork += ticket.isVeryLarge() ? finishedWork : 0;
         double chargedSeconds = Math.max(ticket.expectedCost.computationSeconds(), ticket.usage.computationSeconds());
         computationSeconds += Math.max(0, usage.computationSeconds() - chargedSeconds) / queryLoopCount;
         inFlight.removeTicket(ticket);
@@ -268,6 +271,9 @@ final class AdmissionPolicy {
         utilization.addSample(sample.utilization(), seconds);
         throttledRate.addSample(intervalThrottledWork / seconds, seconds);
         intervalThrottledWork = 0;
+        finishedRate.addSample(intervalFinishedWork / seconds, seconds);
+        intervalFinishedWork = 0;
+        lastingDelay.recordSample(seconds, sample.delaySeconds());
         recordComputation();
         boolean isSaturated =
                 sample.utilization() >= SATURATED_UTILIZATION || sample.delaySeconds() >= getTargetDelaySeconds();
@@ -288,7 +294,10 @@ final class AdmissionPolicy {
         window.recordLoad(
                 seconds,
                 cluster,
-                reports.stream().mapToDouble(LoadReport::delaySeconds).max().orElseThrow());
+                reports.stream()
+                        .mapToDouble(LoadReport::lastingDelaySeconds)
+                        .max()
+                        .orElseThrow());
         for (Bucket bucket : List.of(foreground, background)) {
             bucket.refillTokens(seconds);
             bucket.checkProgress();
@@ -300,6 +309,8 @@ final class AdmissionPolicy {
         return new LoadReport(
                 (float) Math.min(1, Math.max(0, utilization.getMean())),
                 (float) sample.delaySeconds(),
+                (float) lastingDelay.getSeconds(),
+                (float) finishedRate.getMean(),
                 (float) window.getSize(),
                 (float) background.getUsedBurst(),
                 new Load((float) inFlight.getCompetingWork(false), (float) foreground.getPressure()),

@@ -11,13 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param utilization the used share of the node's CPU
  * @param delaySeconds the standing delay of the node's longest queue
+ * @param lastingDelaySeconds see {@link LastingDelay}
+ * @param finishedWorkRate the documents per second that the node's queries finish
  * @param windowSize see {@link WorkWindow}
  * @param usedBurst the share of the node's burst that new queries have taken, whatever else makes it refuse them
  * @param foreground what a new foreground query competes with
  * @param background what a new background query competes with, which includes the foreground
  */
 public record LoadReport(
-        float utilization, float delaySeconds, float windowSize, float usedBurst, Load foreground, Load background) {
+        float utilization,
+        float delaySeconds,
+        float lastingDelaySeconds,
+        float finishedWorkRate,
+        float windowSize,
+        float usedBurst,
+        Load foreground,
+        Load background) {
     /**
      * The load of one priority.
      *
@@ -28,10 +37,10 @@ public record LoadReport(
         public static final Load NONE = new Load(0, 0);
     }
 
-    /** Caps a node's part in the mean delay, so that one machine's stall does not cost the window a minute of growth. */
-    private static final int MAX_DELAY_TO_TARGET = 12;
+    /** Caps a node's part in the mean delay also in a cluster of under four nodes, where the upper quartile is the maximum. */
+    private static final double MAX_COUNTED_DELAY_SECONDS = 12 * WorkWindow.TARGET_DELAY_SECONDS;
 
-    private static final int ENCODED_BYTES = 8 * Float.BYTES;
+    private static final int ENCODED_BYTES = 10 * Float.BYTES;
 
     /** Encodes the report of a node that cannot start queries. */
     public static byte[] encodeNotReady() {
@@ -52,17 +61,27 @@ public record LoadReport(
                         input.getFloat(),
                         input.getFloat(),
                         input.getFloat(),
+                        input.getFloat(),
+                        input.getFloat(),
                         new Load(input.getFloat(), input.getFloat()),
                         new Load(input.getFloat(), input.getFloat()));
     }
 
-    /** Returns the mean of {@code reports}, which must not be empty, with each delay capped. */
+    /**
+     * Returns the mean of {@code reports}, which must not be empty. A delay counts only up to one target above the upper
+     * quartile: the slowest nodes give up queries and shards, which costs less than refusals at all nodes.
+     */
     static LoadReport average(List<LoadReport> reports) {
+        double[] delaysSeconds =
+                reports.stream().mapToDouble(LoadReport::delaySeconds).sorted().toArray();
+        double upperQuartileSeconds = delaysSeconds[delaysSeconds.length - 1 - delaysSeconds.length / 4];
+        double maxDelaySeconds =
+                Math.min(MAX_COUNTED_DELAY_SECONDS, upperQuartileSeconds + WorkWindow.TARGET_DELAY_SECONDS);
         return new LoadReport(
                 averageField(reports, LoadReport::utilization),
-                averageField(
-                        reports,
-                        report -> Math.min(report.delaySeconds, MAX_DELAY_TO_TARGET * WorkWindow.TARGET_DELAY_SECONDS)),
+                averageField(reports, report -> Math.min(report.delaySeconds, maxDelaySeconds)),
+                averageField(reports, LoadReport::lastingDelaySeconds),
+                averageField(reports, LoadReport::finishedWorkRate),
                 averageField(reports, LoadReport::windowSize),
                 averageField(reports, LoadReport::usedBurst),
                 averageLoad(reports, false),
@@ -73,6 +92,8 @@ public record LoadReport(
         return ByteBuffer.allocate(ENCODED_BYTES)
                 .putFloat(utilization)
                 .putFloat(delaySeconds)
+                .putFloat(lastingDelaySeconds)
+                .putFloat(finishedWorkRate)
                 .putFloat(windowSize)
                 .putFloat(usedBurst)
                 .putFloat(foreground.work)

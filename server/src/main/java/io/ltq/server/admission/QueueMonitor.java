@@ -1,5 +1,6 @@
 package io.ltq.server.admission;
 
+import io.ltq.cluster.membership.balance.Medians;
 import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
@@ -73,12 +74,11 @@ final class QueueMonitor {
                         executors.stream()
                                 .<DoubleSupplier>map(executor -> createProbe(executor)::sampleDelaySeconds)
                                 .toList()));
+        // The delay of a few paths is that of their peers, not of this node.
         addQueue(
                 "peers",
-                () -> sources.peerLoads().get().values().stream()
-                                .mapToLong(PeerLoad::queueingDelayNanos)
-                                .average()
-                                .orElse(0)
+                () -> Medians.computeLowerMedian(
+                                sources.peerLoads().get().values().stream().mapToDouble(PeerLoad::queueingDelayNanos))
                         / 1e9);
         addQueue("requests", () -> sources.backlogDelayNanos().getAsLong() / 1e9);
         parserWaitSampledAtNanos = nanoClock.getAsLong();

@@ -58,7 +58,7 @@ class AdmissionPolicyTest {
     @Test
     void boundsWindowThatPeerReports() {
         float initialSize = policy.createReport().windowSize();
-        LoadReport report = new LoadReport(0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
+        LoadReport report = new LoadReport(0, 0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
                 .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false, 0), List.of(report)));
         assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);

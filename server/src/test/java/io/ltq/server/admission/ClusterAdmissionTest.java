@@ -147,6 +147,21 @@ class ClusterAdmissionTest {
     }
 
     @Test
+    void refusesAtMostOneInAThousandWhileSingleMachinesPauseForHalfASecond() {
+        SimulatedCluster cluster = createUniformCluster(20);
+        SimulatedClient client = new SimulatedClient(null, 0.85 * 20 * NODE_CAPACITY);
+        cluster.offerLoad(20, client.queriesPerSecond);
+
+        for (SimulatedNode node : cluster.nodes) {
+            node.pauseProcess(0.5);
+            cluster.runClients(4, client);
+        }
+
+        assertThat(client.getBusyShare()).isLessThanOrEqualTo(MAX_BUSY_SHARE);
+        assertThat(client.getP99LatencyRatio()).isLessThan(MAX_LATENCY_RATIO);
+    }
+
+    @Test
     void keepsItsCapacityBesideOneNodeAtHalfSpeed() {
         SimulatedCluster cluster = createUniformCluster(60);
         cluster.nodes.get(0).speed = 0.5;

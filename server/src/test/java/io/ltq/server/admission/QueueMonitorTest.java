@@ -3,6 +3,8 @@ package io.ltq.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.ltq.cluster.Member;
+import io.ltq.cluster.peer.transport.PeerLoad;
 import io.ltq.fetch.BacklogExtent;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,12 +41,13 @@ class QueueMonitorTest {
     private long nowNanos;
     private final ManualLoop parsers = new ManualLoop();
     private long parserWaitNanos;
+    private Map<Member, PeerLoad> peerLoads = Map.of();
     private BacklogExtent backlogExtent = BacklogExtent.NONE;
     private final QueueMonitor monitor = new QueueMonitor(
             new LoadSources(
                     loops,
                     Map.of("parsers", List.of(parsers)),
-                    Map::of,
+                    () -> peerLoads,
                     () -> 0,
                     () -> parserWaitNanos,
                     () -> backlogExtent,
@@ -90,10 +93,25 @@ class QueueMonitorTest {
     }
 
     @Test
+    void ignoresTheDelayedPathOfOnePeer() {
+        peerLoads = Map.of(
+                createMember("near"), new PeerLoad(new byte[0], 1_000_000),
+                createMember("typical"), new PeerLoad(new byte[0], 2_000_000),
+                createMember("delayed"), new PeerLoad(new byte[0], 200_000_000));
+        IntStream.range(0, 9).forEach(sample -> monitor.sampleQueues(0.1));
+
+        assertThat(monitor.sampleQueues(0.1)).isCloseTo(0.002, within(1e-9));
+    }
+
+    @Test
     void reportsBodiesThatWaitForAThreadAlthoughNoProbeWaits() {
         assertThat(sampleWithQueriesAwaitingParser(loops.size())).isLessThan(WorkWindow.TARGET_DELAY_SECONDS);
         assertThat(sampleWithQueriesAwaitingParser(3 * loops.size())).isGreaterThan(WorkWindow.TARGET_DELAY_SECONDS);
         assertThat(sampleWithQueriesAwaitingParser(0)).isZero();
+    }
+
+    private static Member createMember(String nodeId) {
+        return new Member(nodeId, 1, "127.0.0.1", 0, 0, "http://127.0.0.1");
     }
 
     private double sampleWithQueriesAwaitingParser(int queryCount) {

@@ -59,6 +59,10 @@ final class SimulatedNode {
         return ticket != null && queries.add(new SimulatedQuery(client, ticket, documentCount));
     }
 
+    void pauseProcess(double seconds) {
+        unprocessedSeconds += seconds;
+    }
+
     /** Advances this node's queries by one step, and returns the number of documents that they fetch. */
     double advanceQueries(double meanOwnerDelaySeconds) {
         double slowdown = 1 + WAITS_PER_SECOND * (delaySeconds + meanOwnerDelaySeconds);
