@@ -93,3 +93,11 @@ interactive query was refused and every bound on time held: 1.54 / 3.05, 0.84 / 
 The earlier miss had the simulator and the generator on the cores that the job filled. A cluster of several nodes was not measured beside a job.
 
 A refresh without reuse still takes 1.0 s against a floor of 0.6 s. It has no bound; [the cause](refresh.md#visits) is known.
+
+## At capacity
+
+The bounds apply at half the capacity, which had not been measured. Three nodes of two pinned cores on a quiet machine were offered 30 visits a second over 200,000 pods, for 35 s after 60 s. Three runs each of 97f8f3a0 and 2a82909c
+served 51-73 queries a second and refused 18-31%, so the guess of 60 visits a second was three times too high: **the capacity is about 18.** All six records verified.
+
+A query of a visit cost 65-100 ms of CPU time, for about 265 documents. That is as much as a whole homepage under `demand`, so the feed's cost is not in its documents. Accepted next pages then took 1.2-2.1 s at the median, and every bound on time was missed.
+Beside 250 batch queries a second, nearly all of those were refused, and the visits' figures hardly changed. In one such run the median own post made 224 requests instead of 2-5; the cause was not traced.
