@@ -9,6 +9,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.quorum.Learner;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 
 /** An embedded ZooKeeper server, standalone or a member of an ensemble. Thread-safe. */
@@ -57,6 +58,8 @@ public final class Coordinator implements AutoCloseable {
             ClusterCertificates.requireBeyondLoopback(address.host(), config.certificates());
         }
         ZooKeeperTls.configureProcess(config.certificates());
+        // Closing a TLS socket waits one read timeout for the peer, which would delay the election after a silent leader.
+        System.setProperty(Learner.LEARNER_CLOSE_SOCKET_ASYNC, "true");
         prepareDataDirectory(config);
         QuorumPeerConfig settings = createSettings(config);
         Coordinator coordinator = new Coordinator(config, settings);
