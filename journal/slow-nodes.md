@@ -18,7 +18,7 @@ They were compared by reasoning; only the chosen ones were built.
 | --- | --- |
 | The round trip of peer heartbeats | Includes the wait for two event loops, so an overloaded node would drain, recover and return in a cycle |
 | The round trip of lease renewals, against a fixed limit | Depends on the coordinators' disks |
-| Its median over 5 s, against the median member's | Chosen. It is measured on the membership thread and travels in the heartbeat |
+| Its median over 5 s, against the median member's | Chosen. It is measured on the membership thread and travels in the heartbeat. It does include [the wait for a core](lease-lapses.md#a-starved-node-that-drains-and-returns) |
 
 A node acts only if at most a fifth of the members are slow, so a slow coordinator drains nobody, and neither does a cluster of under five
 nodes. The Java client avoids a node that refused a submission as `unavailable` for 10 s, since the refusal itself costs the delay. It avoids

@@ -2,6 +2,8 @@ package io.ltq.cluster.membership;
 
 import io.ltq.cluster.membership.balance.Medians;
 import io.ltq.cluster.membership.view.Heartbeat;
+import io.ltq.cluster.membership.view.Intent;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -30,6 +32,14 @@ final class SlowNetworkDetector {
     /** The medians of members with a common delay change within this many reads of each other. */
     private static final int CONFIRMING_READ_COUNT = 5;
 
+    /**
+     * A node whose host takes most of its cores has slow renewals only while it owns pods, so its recovery proves nothing. Each
+     * return costs the cluster several handovers. See journal/lease-lapses.md.
+     */
+    private static final Duration DELAY_PER_RELAPSE = Duration.ofMinutes(1);
+
+    private static final Duration RELAPSE_WINDOW = Duration.ofMinutes(10);
+
     private final int[] roundTripsMillis = new int[SAMPLE_COUNT];
     private final RejoinBackoff recoveryBackoff;
     private int nextSampleIndex;
@@ -38,7 +48,7 @@ final class SlowNetworkDetector {
     private volatile boolean selfSlow;
 
     SlowNetworkDetector(long nowNanos) {
-        recoveryBackoff = new RejoinBackoff(nowNanos);
+        recoveryBackoff = new RejoinBackoff(DELAY_PER_RELAPSE, RELAPSE_WINDOW, nowNanos);
     }
 
     void recordRenewal(long roundTripNanos) {
@@ -62,8 +72,10 @@ final class SlowNetworkDetector {
         if (suspected && heartbeats.size() < memberCount) {
             return;
         }
+        // Members that await their return have timely renewals, but no other may join them beyond the limit.
         long slowCount = heartbeats.stream()
-                .filter(heartbeat -> heartbeat.roundTripMillis() - medianMillis > MAX_EXCESS_MILLIS)
+                .filter(heartbeat -> heartbeat.roundTripMillis() - medianMillis > MAX_EXCESS_MILLIS
+                        || (!selfSlow && heartbeat.intent() == Intent.DRAIN))
                 .count();
         boolean isOutlier = suspected && Math.max(1, slowCount) <= memberCount / MEMBERS_PER_SLOW_MEMBER;
         outlierReadCount = isOutlier ? Math.min(outlierReadCount + 1, CONFIRMING_READ_COUNT) : 0;

@@ -63,6 +63,44 @@ class SlowNetworkTest {
         assertThat(getLayoutVersion(cluster)).isEqualTo(layoutVersion);
     }
 
+    /** The delay stands for the wait of a starved node's threads for a core, which ends when the node is idle. */
+    @Test
+    void memberThatIsSlowOnlyAsOwnerReturnsAtGrowingIntervals() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
+        SimulatedNode node = cluster.getNode(1);
+        int handoverCount = 0;
+        boolean wasDrained = false;
+        for (int second = 0; second < 180; second++) {
+            boolean isDrained = getState(cluster, node) == MemberState.DRAINED;
+            handoverCount += isDrained && !wasDrained ? 1 : 0;
+            wasDrained = isDrained;
+            node.setPacketDelay(isDrained ? Duration.ZERO : ofMillis(200));
+            cluster.getSimulation().runFor(ofSeconds(1));
+        }
+        assertThat(handoverCount).isEqualTo(3);
+
+        node.setPacketDelay(Duration.ZERO);
+        cluster.getSimulation().runFor(ofSeconds(60));
+        assertThat(cluster.isSettled()).isTrue();
+    }
+
+    @Test
+    void memberThatAwaitsItsReturnCountsTowardOneFifth() {
+        SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
+        SimulatedNode waiting = cluster.getNode(1);
+        for (int round = 0; round < 2; round++) {
+            cluster.runUntilSettled();
+            waiting.delayPackets(ofMillis(200), ofSeconds(10));
+            cluster.getSimulation().runFor(ofSeconds(15));
+        }
+        cluster.getNode(2).setPacketDelay(ofMillis(200));
+        cluster.getSimulation().runFor(ofSeconds(20));
+
+        assertThat(cluster.listRunningNodes())
+                .filteredOn(node -> getState(cluster, node) != MemberState.ACTIVE)
+                .containsExactly(waiting);
+    }
+
     private static MemberState getState(SimulatedCluster cluster, SimulatedNode node) {
         return cluster.getCoordinator()
                 .getView()
