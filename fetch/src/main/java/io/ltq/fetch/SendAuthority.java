@@ -24,6 +24,9 @@ public interface SendAuthority {
     /** For how long after its write the kernel may retransmit a request. */
     long RETRANSMISSION_BOUND_NANOS = 2_200_000_000L;
 
+    /** For how long a request may wait in the send buffer, so that its last retransmission is within the arrival bound. */
+    long MAX_BUFFERING_NANOS = ARRIVAL_BOUND_NANOS - RETRANSMISSION_BOUND_NANOS;
+
     /** The assumed bound on the time that a request needs to reach the pod once its server has read it or a later one. */
     long FORWARDING_BOUND_NANOS = 500_000_000L;
 
@@ -35,6 +38,14 @@ public interface SendAuthority {
 
     /** Returns what this process may send to each pod in {@code shard} at {@code nowNanos}. */
     PermitGrant getPermitGrant(int shard, long nowNanos);
+
+    /**
+     * Returns whether written requests for {@code shard} may stay in this process's buffers. That outlasts an expired lease by
+     * {@link #MAX_BUFFERING_NANOS}, because a successor counts the arrival bound from the lease's end.
+     */
+    default boolean allowsBuffering(int shard, long nowNanos) {
+        return getPermitGrant(shard, nowNanos).permitCount() > 0;
+    }
 
     /** Returns the permits of a second sender, to which sessions pass the requests for {@code shard} that this process returns. */
     default int getOverflowPermitCount(int shard) {

@@ -40,6 +40,15 @@ final class LeaseAuthority implements SendAuthority {
         return newest.getSecondTable() == null ? grant : grant.addGrant(getSecondGrant(shard, nowNanos));
     }
 
+    @Override
+    public boolean allowsBuffering(int shard, long nowNanos) {
+        Lease currentLease = lease;
+        return currentLease != null
+                && nowNanos - currentLease.expiryNanos() < MAX_BUFFERING_NANOS
+                && currentLease.table().getGrant(shard, nowNanos).permitCount() > 0
+                && table.getGrant(shard, nowNanos).permitCount() > 0;
+    }
+
     /** Returns the part of {@link #getPermitGrant} that this node has as a second sender. */
     PermitGrant getSecondGrant(int shard, long nowNanos) {
         Lease currentLease = lease;

@@ -178,6 +178,12 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     }
 
     @Override
+    public boolean allowsBuffering(int shard, long nowNanos) {
+        return (!isOwnedElsewhere(shard) && authority.allowsBuffering(shard, nowNanos))
+                || authority.getSecondGrant(shard, nowNanos).permitCount() > 0;
+    }
+
+    @Override
     public int getOverflowPermitCount(int shard) {
         return authority.getOverflowPermitCount(shard);
     }

@@ -61,6 +61,21 @@ class MembershipProtocolTest {
     }
 
     @Test
+    void requestsStayBufferedAfterTheLeaseUntilRetransmissionsCouldMissTheArrivalBound() {
+        SimulatedNode owner = cluster.getNode(2);
+        LeaseAuthority authority = owner.getProtocol().getAuthority();
+        int shard = SimulatedSender.getShard(findOwnedPod(owner), POLICY);
+        assertThat(cluster.listRunningNodes())
+                .filteredOn(node -> node.getProtocol().getAuthority().allowsBuffering(shard, node.getNanos()))
+                .containsExactly(owner);
+        owner.kill();
+        simulation.runUntil(() -> !authority.hasLease(owner.getNanos()));
+
+        assertThat(simulation.runUntil(() -> !authority.allowsBuffering(shard, owner.getNanos())))
+                .isEqualTo(ofMillis(800));
+    }
+
+    @Test
     void permitIsHeldBackUntilPausedOwnerRejoins() {
         cluster.getNode(2).pauseProcess(ofSeconds(10));
 

@@ -102,8 +102,11 @@ public interface Exchange {
     /** Reports that no byte of the request remains in this process. It may follow the end of the exchange. */
     void endWrite();
 
-    /** Returns whether this process may still deliver requests to the pod. */
+    /** Returns whether this process may write requests to the pod. */
     boolean isAuthorized();
+
+    /** Returns whether the written request may stay in this process's buffers, which outlasts a short loss of authority. */
+    boolean mayStayBuffered();
 
     /**
      * Reports, once per written request, that it arrives within {@code delayNanos} from now or never. It may follow the

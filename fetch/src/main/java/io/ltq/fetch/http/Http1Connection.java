@@ -151,7 +151,7 @@ final class Http1Connection extends Connection implements Http1Parser.Listener {
 
     @Override
     boolean hasUnauthorizedRequest() {
-        return transfer != null && !transfer.hasHead() && !transfer.exchange.isAuthorized();
+        return transfer != null && !transfer.hasHead() && !transfer.exchange.mayStayBuffered();
     }
 
     @Override

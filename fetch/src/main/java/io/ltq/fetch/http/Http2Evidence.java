@@ -142,7 +142,7 @@ final class Http2Evidence extends ConnectionEvidence {
         return hasUnconfirmedRequest(sentByNanos)
                 && unconfirmed.stream()
                         .takeWhile(transfer -> transfer.sentNanos <= sentByNanos)
-                        .anyMatch(transfer -> !transfer.exchange.isAuthorized());
+                        .anyMatch(transfer -> !transfer.exchange.mayStayBuffered());
     }
 
     /** Bounds the arrival of the remaining requests, once their connection is closed and their transfers have ended. */

@@ -48,6 +48,10 @@ final class PermitSource {
         return unreadCount == 0 ? grant : grant.limitPermits(Math.max(1, POD_PERMIT_COUNT - unreadCount));
     }
 
+    boolean allowsBuffering(PodLocation location) {
+        return authority.allowsBuffering(location.shard(), clock.getMonotonicNanos());
+    }
+
     /** Returns how many requests of a former owner to a pod in {@code shard} may still count. */
     int countUnreadRequests(int shard, OriginRules rules) {
         long nowNanos = clock.getMonotonicNanos();

@@ -124,6 +124,11 @@ final class PodExchange implements Exchange {
     }
 
     @Override
+    public boolean mayStayBuffered() {
+        return handlers.permits().allowsBuffering(request.location);
+    }
+
+    @Override
     public long getWaitNanos() {
         return handlers.gate().getWaitNanos(this);
     }
