@@ -74,6 +74,8 @@ are less strict than they once were.
 - [A second sender for each pod](second-sender.md)
 - [Handing permits from one node to another](permit-handover.md)
 - [The queues that a change of owner leaves](failover-backlog.md)
+- [What a planned handover costs](handover-cost.md)
+- [Lapsed leases on noisy machines](lease-lapses.md)
 - [The time that a takeover adds](takeover-time.md)
 - [One supervisor changes the view](supervisor.md)
 - [Keeping an overloaded cluster together](removal-damping.md)

@@ -13,7 +13,7 @@ gains 5.9 s and is complete.
 **Wrong guess.** The first suspect was a request that its owner returns, whose wait counted only if the connection closed. The seed passed on later code with that fix,
 but every trace had changed; tracing showed that its request was never returned. The gap was real, and is closed too (`ClusterSession.recordLostHold`).
 
-**Cost.** A shard move extends the deadlines of the queries with a queued request there by that request's wait. The share of extended queries was not measured again.
+**Cost.** A shard move extends the deadlines of the queries with a queued request there by that request's wait. That was [later narrowed](../handover-cost.md).
 
 **Not changed.** Shared requests are served in order of arrival, whatever their distance from the seeds, which probably explains the 5 s.
 An owner adds only the part of a lost wait that follows the session's last fault delay there, and nothing while another of its requests waits for authority.

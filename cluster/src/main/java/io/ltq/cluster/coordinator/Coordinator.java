@@ -58,7 +58,8 @@ public final class Coordinator implements AutoCloseable {
             ClusterCertificates.requireBeyondLoopback(address.host(), config.certificates());
         }
         ZooKeeperTls.configureProcess(config.certificates());
-        // Closing a TLS socket waits one read timeout for the peer, which would delay the election after a silent leader.
+        // Closing a TLS socket waits one read timeout for the peer, which would delay the election after a silent
+        // leader.
         System.setProperty(Learner.LEARNER_CLOSE_SOCKET_ASYNC, "true");
         prepareDataDirectory(config);
         QuorumPeerConfig settings = createSettings(config);

@@ -203,6 +203,13 @@ final class ClusterSession implements FetchSession {
         recordFaultDelay(MILLISECONDS.toNanos(RequestTable.readClockMillis(time) - requests.getHeldSinceMillis(slot)));
     }
 
+    /** Records that the holder of {@code slot} has returned it unsent. A background request's turn follows from its query's age. */
+    void recordReturn(int slot) {
+        if (requests.getPriority(slot) != FetchPriority.BACKGROUND) {
+            recordLostHold(slot);
+        }
+    }
+
     /** Records a fault delay for a silent or slow peer connection, unless such delays have reached their limit. */
     void recordNetworkDelay(long durationNanos) {
         if (networkDelayNanos.get() < FetchTimes.MAX_EXTENSION_NANOS) {
@@ -295,7 +302,7 @@ final class ClusterSession implements FetchSession {
 
     private void onLocalReturn(int slot) {
         if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
-            recordLostHold(slot);
+            recordReturn(slot);
             if (!router.tryDivertRequest(this, slot, null)) {
                 router.retryRequest(this, slot);
             }

@@ -264,7 +264,7 @@ final class RequestSender {
             return;
         }
         if (result == null) {
-            session.recordLostHold(slot);
+            session.recordReturn(slot);
             if (!tryDivertRequest(session, slot)) {
                 router.retryRequest(session, slot);
             }

@@ -219,6 +219,22 @@ class ClusterFetcherTest {
     }
 
     @Test
+    void countsNoWaitOfReturnedBackgroundRequestAsFaultDelay() throws Exception {
+        Duration holdTime = Duration.ofSeconds(2);
+        startNodes(null);
+        FetchSession session = openSession(60);
+        sendRequest(session, "", FetchPriority.BACKGROUND);
+        Request remoteRequest = ownerPods.takeRequest();
+
+        Thread.sleep(holdTime.toMillis());
+        cluster.setOwners(shard -> executor.getSelf());
+        remoteRequest.returnToExecutor();
+        executorPods.takeRequest();
+
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).isLessThan(holdTime.dividedBy(2));
+    }
+
+    @Test
     void lateResultOfClosedSessionNeverReachesAnotherSession() throws Exception {
         startNodes(null);
         FetchSession closedSession = openSession(60);

@@ -16,6 +16,8 @@ final class RequestDispatcher {
     /** A hedge leaves this many permits for the documents that the slow one links to. */
     private static final int HEDGE_RESERVE_PERMITS = 4;
 
+    private static final int HALF_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
+
     private final SchedulerHost host;
     private final SendAuthority authority;
     private final RunningClock clock;
@@ -127,8 +129,11 @@ final class RequestDispatcher {
         PermitGrant grant = getGrant(pod);
         int permitCount = grant.permitCount();
         // After a failover, a stalled pod would otherwise cost one timeout for each stage in which its permits return.
-        boolean awaitsResponse =
-                queue.faultDelayed && !queue.hasIssuerRequests() && StragglerMonitor.mayBecomeUnavailable(pod);
+        // A former owner does not wait, because it would pass the queue on before the timeout.
+        boolean awaitsResponse = queue.faultDelayed
+                && !isHandingOver(grant)
+                && !queue.hasIssuerRequests()
+                && StragglerMonitor.mayBecomeUnavailable(pod);
         if (queue.faultDelayed && permitCount > 0) {
             shedder.skipIfUnavailable(pod);
         }
@@ -143,7 +148,7 @@ final class RequestDispatcher {
             dueNanos = Math.min(
                     dueNanos, handlers.stragglers().preemptExchange(pod, grant, queue.hasListedIssuerRequests()));
         }
-        setFaultDelayed(queue, awaitsResponse || isChangingOwner(grant));
+        setFaultDelayed(queue, awaitsResponse || isHeldUpByGrant(pod, queue, grant));
         if (!queue.faultDelayed) {
             shedder.skipIfUnavailable(pod);
         } else if (permitCount == 0 && authority.isOwnedElsewhere(pod.shard)) {
@@ -228,10 +233,20 @@ final class RequestDispatcher {
         }
     }
 
-    /** Returns whether a queue under {@code grant} is held up by a change of owner rather than by the pod limit. */
-    private static boolean isChangingOwner(PermitGrant grant) {
-        int halfCount = SendAuthority.POD_PERMIT_COUNT / 2;
-        return grant.permitCount() <= halfCount || grant.maxInTransitCount() < halfCount;
+    /** Returns whether {@code queue} waits because of a change of owner, rather than for the pod limit or the pacer. */
+    private boolean isHeldUpByGrant(Pod pod, PodQueue queue, PermitGrant grant) {
+        long nowNanos = clock.getNanos();
+        if (grant.permitCount() <= HALF_PERMIT_COUNT) {
+            return queue.hasForegroundRequests() || pod.limiter.getFreeCount(grant, nowNanos) <= 0;
+        }
+        return isHandingOver(grant)
+                && pod.limiter.getFreeCount(grant, nowNanos) <= 0
+                && pod.limiter.getFreeCount(PermitGrant.ALL, nowNanos) > 0;
+    }
+
+    /** Only an owner that hands a pod over lowers its requests in transit this far. */
+    private static boolean isHandingOver(PermitGrant grant) {
+        return grant.maxInTransitCount() < HALF_PERMIT_COUNT;
     }
 
     private PermitGrant getGrant(Pod pod) {

@@ -3,6 +3,7 @@ package io.ltq.fetch.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.ltq.api.Reason;
+import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import io.ltq.fetch.schedule.SimulatedPods.Reply;
 import java.time.Duration;
@@ -38,6 +39,45 @@ class StandbyPermitTest {
         pods.runFor(400);
         assertThat(demands).allMatch(Demand::isRead);
         assertThat(demands.get(0).requester.getFaultDelayNanos(pods.getNanos())).isPositive();
+    }
+
+    @Test
+    void countsNoWaitForThePodLimitAsFaultDelayDuringAHandover() {
+        pods.isDirect = true;
+        pods.maxInTransitCount = 3;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 30);
+        pods.runFor(3000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(Duration.ofNanos(demands.get(0).requester.getFaultDelayNanos(pods.getNanos())))
+                .isLessThan(Duration.ofMillis(200));
+    }
+
+    @Test
+    void countsNoWaitForThePacerAsFaultDelayDuringAHandover() {
+        pods.requestDocuments("bob", "/contended/bob", 10);
+        pods.requestDocuments("carol", "/contended/carol", 1);
+        pods.runFor(2000);
+        pods.permitCount = 5;
+        pods.maxInTransitCount = 3;
+        pods.priority = FetchPriority.BACKGROUND;
+        List<Demand> demands = pods.requestDocuments("alice", "/pod/", 5);
+        pods.runFor(2000);
+
+        assertThat(demands).allMatch(Demand::isRead);
+        assertThat(demands.get(4).getWaitMs()).isGreaterThan(700);
+        assertThat(demands.get(0).requester.getFaultDelayNanos(pods.getNanos())).isZero();
+    }
+
+    @Test
+    void formerOwnerSendsABurstToAStalledPodBeforeItPassesTheQueueOn() {
+        pods.isDirect = true;
+        pods.maxInTransitCount = 3;
+        pods.responder = arrival -> Reply.of(200, SimulatedPods.NEVER);
+        pods.requestDocuments("alice", "/pod/", 10);
+        pods.runFor(200);
+
+        assertThat(pods.arrivals).hasSize(10);
     }
 
     @Test
