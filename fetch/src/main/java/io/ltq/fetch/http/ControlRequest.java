@@ -141,6 +141,11 @@ final class ControlRequest implements Exchange {
     }
 
     @Override
+    public boolean mayStayBuffered() {
+        return cause.mayStayBuffered();
+    }
+
+    @Override
     public void onArrivalBounded(long delayNanos) {}
 
     @Override
