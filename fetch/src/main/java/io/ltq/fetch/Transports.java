@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Selects Netty's transport for the whole process: epoll where its native library loads, else NIO. */
 public final class Transports {
@@ -43,13 +44,19 @@ public final class Transports {
 
     /** Creates {@code threadCount} event loops on daemon threads whose names start with {@code threadName}. */
     public static EventLoopGroup createEventLoopGroup(int threadCount, String threadName) {
+        return createEventLoopGroup(threadCount, threadName, LoopScheduler::new);
+    }
+
+    /** As the other overload. Loops that get the same instance from {@code schedulers} share their threads while they are busy. */
+    public static EventLoopGroup createEventLoopGroup(
+            int threadCount, String threadName, Supplier<LoopScheduler> schedulers) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
                 isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                return new PacedEventLoop(this, executor, handlerFactory);
+                return new PacedEventLoop(this, executor, handlerFactory, schedulers.get());
             }
         };
     }

@@ -4,6 +4,7 @@ import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.membership.Membership;
 import io.ltq.cluster.peer.PeerConfig;
+import io.ltq.fetch.FetchTimes;
 import io.ltq.fetch.PacedEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -29,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerNetwork<H extends PeerHandler> implements AutoCloseable {
 
-    /** Each peer's packets arrive at another time, so a busy loop would otherwise wake thousands of times a second. */
-    private static final long POLL_INTERVAL_NANOS = FlushInterval.PHASE_NANOS / 2;
+    /**
+     * Each peer's packets arrive at another time, so a busy loop would otherwise wake thousands of times a second. The interval
+     * divides the network loops' tick, so that they share a wake-up.
+     */
+    private static final long POLL_INTERVAL_NANOS = FetchTimes.MIN_TICK_NANOS / 2;
 
     private record Peer<H>(PeerConnection connection, H handler) {}
 
