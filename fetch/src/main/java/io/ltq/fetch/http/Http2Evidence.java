@@ -5,6 +5,7 @@ import static io.ltq.fetch.SendAuthority.FORWARDING_BOUND_NANOS;
 
 import io.ltq.engine.rdf.Prefetcher;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -99,6 +100,7 @@ final class Http2Evidence extends ConnectionEvidence {
             cancelExpectation();
             stallCheck.cancelProbe();
             recordRoundTrip(pingSentNanos, nowNanos);
+            prefetchConfirmations(lastStreamIdBeforePing, new ArrayList<>());
             confirmStreams(lastStreamIdBeforePing, nowNanos);
         }
     }

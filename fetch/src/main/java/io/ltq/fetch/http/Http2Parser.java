@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses a server's frames (RFC 9113, section 6). A client that sends no bodies can ignore WINDOW_UPDATE and PRIORITY. */
 final class Http2Parser extends ResponseParser {
     interface Listener {
-        /** Announces the streams for which {@link #onHead} is about to be called. */
+        /** Announces the streams for which {@link #onHead} or {@link #onReset} is about to be called. */
         void prefetchStreams(IntArrayList streamIds);
 
         void onHead(int streamId, ResponseHead head, boolean endOfStream);
@@ -71,14 +71,15 @@ final class Http2Parser extends ResponseParser {
         return wholeEnd;
     }
 
-    /** Returns the end of the whole frames of valid length, and lists the streams of their HEADERS frames. */
+    /** Returns the end of the whole frames of valid length, and lists the streams of their HEADERS and RST_STREAM frames. */
     private int scanFrames(byte[] bytes, int end) {
         answeredStreamIds.clear();
         int start = 0;
         while (start + FRAME_HEADER_LENGTH <= end
                 && getPayloadLength(bytes, start)
                         <= Math.min(DEFAULT_MAX_FRAME_SIZE, end - start - FRAME_HEADER_LENGTH)) {
-            if (bytes[start + TYPE_OFFSET] == Http2FrameTypes.HEADERS) {
+            byte type = bytes[start + TYPE_OFFSET];
+            if (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.RST_STREAM) {
                 answeredStreamIds.add(getStreamId(bytes, start + STREAM_ID_OFFSET));
             }
             start += FRAME_HEADER_LENGTH + getPayloadLength(bytes, start);
