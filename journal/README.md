@@ -91,6 +91,7 @@ are less strict than they once were.
 - [The limit of a data plane in Java](data-plane-prototype.md)
 - [The data plane](data-plane.md)
 - [The owner's path of a request](owner-path.md)
+- [Shared threads for busy loops](shared-loop-threads.md)
 - [Where the time goes with paced loops](where-the-time-goes-paced-loops.md)
 - [Where the time goes with median-driven admission](where-the-time-goes-median-admission.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
