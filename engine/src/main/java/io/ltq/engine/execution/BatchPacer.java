@@ -14,9 +14,12 @@ final class BatchPacer {
     /** With fewer open requests, a batch would be small, and the last hops of the query would pay for it. */
     private static final int MIN_OPEN_REQUESTS = 64;
 
+    /** With fewer, the next response may be the last, or one of a chain. */
+    private static final int MIN_OPEN_REQUESTS_FOR_SHARED_TICK = 8;
+
     private static final long MAX_BACKGROUND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int AGE_PER_BACKGROUND_DELAY = 24;
-    private static final long MAX_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private static final int AGE_PER_TICK = 32;
 
     private final SliceScheduler scheduler;
@@ -25,6 +28,7 @@ final class BatchPacer {
     private long backgroundDueAtNanos;
     private long commitDueAtNanos;
     private int previousOpenForegroundCount;
+    private int previousUrlCount;
 
     BatchPacer(SliceScheduler scheduler, QueryTimings timings, Traversal traversal) {
         this.scheduler = scheduler;
@@ -41,8 +45,20 @@ final class BatchPacer {
 
     /** Ends a slice. If {@code mayPause}, the following responses may wait for a timer. */
     void paceResponses(boolean mayPause) {
+        paceWakeUps(mayPause);
         paceForeground(mayPause);
         paceBackground(mayPause);
+    }
+
+    /** A query whose responses have stopped leading to further URLs only waits for its stragglers. */
+    private void paceWakeUps(boolean mayPause) {
+        int urlCount = traversal.getDocuments().getSize();
+        scheduler.setMayWaitForTick(mayPause
+                && urlCount == previousUrlCount
+                && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS_FOR_SHARED_TICK
+                && !traversal.hasUnparsedBodies()
+                && computeTickPeriod() == SharedTick.PERIOD_NANOS);
+        previousUrlCount = urlCount;
     }
 
     /** Responses and commits wait for the same tick, so their delays do not add up. */
@@ -63,8 +79,7 @@ final class BatchPacer {
                 && !traversal.isBackgroundPaused()
                 && traversal.getOpenRequestCount() >= MIN_OPEN_REQUESTS
                 && traversal.hasFinishedBackgroundBatch()) {
-            backgroundDueAtNanos =
-                    timings.getNowNanos() + computeDelay(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
+            backgroundDueAtNanos = computeBackgroundDueTime();
             traversal.setBackgroundPaused(true);
         }
         if (traversal.isBackgroundPaused()) {
@@ -88,8 +103,18 @@ final class BatchPacer {
 
     /** Ticks are multiples of a power of two, so the queries of one thread share a wake-up and the code in its caches. */
     private long computeNextTick() {
-        long periodNanos = Long.highestOneBit(Math.max(1, computeDelay(AGE_PER_TICK, MAX_TICK_NANOS)));
+        long periodNanos = computeTickPeriod();
         return (timings.getNowNanos() + periodNanos) & -periodNanos;
+    }
+
+    private long computeBackgroundDueTime() {
+        long dueAtNanos = timings.getNowNanos() + computeDelay(AGE_PER_BACKGROUND_DELAY, MAX_BACKGROUND_DELAY_NANOS);
+        long periodNanos = computeTickPeriod();
+        return scheduler.isThreadShared() ? (dueAtNanos + periodNanos / 2) & -periodNanos : dueAtNanos;
+    }
+
+    private long computeTickPeriod() {
+        return Long.highestOneBit(Math.max(1, computeDelay(AGE_PER_TICK, SharedTick.PERIOD_NANOS)));
     }
 
     private long computeDelay(int agePerDelay, long maxDelayNanos) {

@@ -79,7 +79,7 @@ final class QueryRunner implements QueryState.Control {
         if (query.getRequest().isBatch()) {
             scheduler.markBatch();
         }
-        committer = new ResultCommitter(log, state, logged, services.config().getMaxRowBytes(), scheduler::wakeUp);
+        committer = new ResultCommitter(log, state, logged, services.config().getMaxRowBytes(), scheduler::wakeUpNow);
         context = new QueryContext(query, caller, state, committer, scheduler, new QueryTimings(timeSource));
         account = new ResourceAccount(services);
     }
@@ -104,13 +104,13 @@ final class QueryRunner implements QueryState.Control {
     @Override
     public void requestCancel() {
         isCancelRequested = true;
-        scheduler.wakeUp();
+        scheduler.wakeUpNow();
     }
 
     @Override
     public void requestAbandonment() {
         isAbandonmentRequested = true;
-        scheduler.wakeUp();
+        scheduler.wakeUpNow();
     }
 
     private CompletableFuture<QueryHandle> startSlices() {
@@ -127,6 +127,7 @@ final class QueryRunner implements QueryState.Control {
         }
         try {
             context.timings().startSlice();
+            scheduler.recordSlice(context.timings().getNowNanos());
             if (pipeline == null) {
                 pipeline = createPipeline();
                 account.setRestorationBytes(pipeline.getRestorationBytes());

@@ -17,7 +17,12 @@ final class SliceQueue {
     }
 
     private final Queue<Entry> entries = new PriorityQueue<>();
+    private final SharedTick tick = new SharedTick();
     private long nextSequenceNumber;
+
+    SharedTick getTick() {
+        return tick;
+    }
 
     synchronized void addScheduler(SliceScheduler scheduler, long deadlineNanos) {
         entries.add(new Entry(scheduler, deadlineNanos, nextSequenceNumber++));

@@ -7,6 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A wait matters in proportion to a query's age, so the slices of younger queries go first; see
  * journal/slice-order.md. Each task of the executor therefore runs the earliest slice of the shared {@link SliceQueue}.
  *
- * <p>{@link #wakeUp} is thread-safe; the other methods are called from a slice.
+ * <p>{@link #wakeUp} and {@link #wakeUpNow} are thread-safe; the other methods are called from a slice.
  */
 final class SliceScheduler {
     /** Without it, a deadline that a fault has paused just before its expiry would make the timer fire continuously. */
@@ -34,6 +35,9 @@ final class SliceScheduler {
     /** Puts a batch query behind all others, unless its slice has waited for this long. */
     private static final long BATCH_SLACK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final AtomicLong LAST_QUERY_NUMBER = new AtomicLong();
+
+    private final long queryNumber = LAST_QUERY_NUMBER.incrementAndGet();
     private final ScheduledExecutorService executor;
     private final SliceQueue queue;
     private final long createdAtNanos;
@@ -50,6 +54,7 @@ final class SliceScheduler {
     private long submittedAtNanos;
     private long yieldedNanos;
     private volatile boolean hasTimerFired;
+    private volatile boolean mayWaitForTick;
 
     /**
      * Creates an idle scheduler.
@@ -82,15 +87,38 @@ final class SliceScheduler {
         return yieldedNanos;
     }
 
-    /** Ensures that a slice starts after this call. */
+    /** Reports that a slice has begun at {@code nowNanos}. */
+    void recordSlice(long nowNanos) {
+        queue.getTick().recordSlice(queryNumber, nowNanos, executor);
+    }
+
+    /** Returns whether other queries have recently run on the executor too. */
+    boolean isThreadShared() {
+        return queue.getTick().isPending();
+    }
+
+    /** Sets whether wake-ups and timers may wait for the executor's {@link SharedTick}, which saves waking its thread. */
+    void setMayWaitForTick(boolean mayWait) {
+        mayWaitForTick = mayWait;
+    }
+
+    /** Ensures that a slice starts after this call; see {@link #setMayWaitForTick}. */
     void wakeUp() {
+        if (!mayWaitForTick || !queue.getTick().tryAddAction(this::wakeUpNow)) {
+            wakeUpNow();
+        }
+    }
+
+    /** As {@link #wakeUp}, but never waits for a tick. */
+    void wakeUpNow() {
         if (wakeUpCount.getAndIncrement() == 0) {
             submitSlice(executor);
         }
     }
 
-    /** Ensures that a slice starts by about {@code atNanos}. There is one timer, set to the earliest time. */
-    void wakeUpAt(long atNanos) {
+    /** Ensures that a slice starts by about {@code dueAtNanos}. There is one timer, set to the earliest time. */
+    void wakeUpAt(long dueAtNanos) {
+        long atNanos = mayWaitForTick && isThreadShared() ? SharedTick.roundUpToTick(dueAtNanos) : dueAtNanos;
         if (timer == null || hasTimerFired || atNanos - timerAtNanos < 0) {
             cancelTimer();
             hasTimerFired = false;
@@ -109,7 +137,7 @@ final class SliceScheduler {
 
     private void fireTimer() {
         hasTimerFired = true;
-        wakeUp();
+        wakeUpNow();
     }
 
     private void runSlice() {

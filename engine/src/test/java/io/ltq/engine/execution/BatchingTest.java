@@ -6,7 +6,9 @@ import io.ltq.engine.simulation.SimulatedLog;
 import io.ltq.engine.simulation.SimulatedScheduler;
 import io.ltq.engine.simulation.SimulatedWeb;
 import io.ltq.engine.simulation.Simulation;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,6 +83,35 @@ class BatchingTest {
         Set<Long> readCounts = sampleReadCounts(400);
 
         assertThat(readCounts).hasSizeBetween(12, 13);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 40, 40", "5, 12, 13"})
+    void readsStragglersOnTicksOnlyIfQueriesShareTheThread(int queryCount, int minReadCounts, int maxReadCounts) {
+        web.putTurtle("me", repeatTemplate("<me> :follows <%d> .", 60));
+        web.setGenerator(path -> SimulatedWeb.createTurtle(path.equals("0") ? "<0> :name 'Name' ." : ""));
+        web.setDelayMillis(path -> path.equals("me") ? 2_000 : 10 * Integer.parseInt(path));
+        List<QueryHandle> queries = startQueries("SELECT * { <me> :follows ?f . ?f :name ?name }", queryCount);
+        scheduler.advanceMillis(2_101 - scheduler.getElapsedMillis());
+
+        assertThat(sampleReadCounts(399)).hasSizeBetween(minReadCounts, maxReadCounts);
+        scheduler.runUntil(() -> queries.stream().allMatch(query -> query.getTerminalEvent() != null));
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(2_000 + 590);
+    }
+
+    @Test
+    void delaysNoStepOfAChainBesideStragglersAndOtherQueries() {
+        web.putTurtle("me", "<me> :name 'Me' ; :next <0> . " + repeatTemplate("<me> :next <slow/%d> .", 20));
+        web.setGenerator(path -> SimulatedWeb.createTurtle(
+                path.startsWith("slow/") || path.equals("50")
+                        ? "<%s> :name 'Name' .".formatted(path)
+                        : "<%s> :next <%d> .".formatted(path, Integer.parseInt(path) + 1)));
+        web.setDelayMillis(path -> path.equals("me") || path.startsWith("slow/") ? 2_000 : 10);
+        List<QueryHandle> queries = startQueries("SELECT * { <me> :next*/:name ?name }", 3);
+
+        scheduler.runUntil(() -> queries.stream().allMatch(query -> query.getRowCount() == 2));
+
+        assertThat(scheduler.getElapsedMillis()).isEqualTo(2_000 + 51 * 10);
     }
 
     @Test
@@ -197,6 +228,17 @@ class BatchingTest {
         QueryHandle resumed = simulation.finishQuery(simulation.resumeQuery(log.createSuccessor()));
         assertThat(resumed.getRowCount()).isEqualTo(2);
         assertThat(web.getRequestedPaths()).containsOnlyOnce("me");
+    }
+
+    /** Starts queries at the same time, on logs without latency. */
+    private List<QueryHandle> startQueries(String query, int count) {
+        List<QueryHandle> queries = new ArrayList<>();
+        while (queries.size() < count) {
+            SimulatedLog immediateLog = simulation.createLog();
+            immediateLog.setLatencyMillis(0);
+            queries.add(simulation.startQuery(Simulation.createRequest(query), immediateLog));
+        }
+        return queries;
     }
 
     private static String repeatTemplate(String template, int count) {
