@@ -121,6 +121,7 @@ are less strict than they once were.
 - [Group commit in the query log](query-log-group-commit.md)
 - [The cost of the log, the API and admission](log-and-api-cost.md)
 - [The fixed cost of a query, and the executor's allocation](fixed-cost-per-query.md)
+- [Wake-ups of the query loops, votes as frames, and manifests as bytes](query-wake-ups.md)
 - [Compiling once per query shape](query-shapes.md)
 - [Empty, old and full disks under a bookie](query-log-disk-faults.md)
 - [What a row pins in the log](pinned-documents.md)

@@ -67,7 +67,7 @@ Three nodes with TLS and three copies, under `demand` at 6 homepages a second ea
 These are the figures of one node, and add up to more than the cluster's mean.
 
 - **An idempotency key costs about 8 ms**, by adding up the profile: two HTTP/2 calls over TLS out and two in, their JSON, three syncs, and a timeout that wakes another thread. All of that code is cold.
-  Votes as frames of the peer transport would share its compiled code and its packets. That needs the peer connections to exist whenever the forward port does, for the import's invariant.
+  Votes as frames of the peer transport would share its compiled code and its packets. That needs the peer connections to exist whenever the forward port does, for the import's invariant. It was [built later](query-wake-ups.md).
 - A homepage under `query` allocated 30 MB on one node: 12.5 in the query loops, 15 in the network and peer loops, and 2.5 in the API and the bookie. Of the first, 2.6 were copies of URLs on their way to the owner,
   and 2 were views of documents, which escape analysis does not remove. The manifest's part of those is gone.
 - The query loops' profile is flat. Under `query`: accepting responses 27%, sending requests 18%, joins and rows 11%, the manifest 7%, wake-ups 7%, following links 5%.
