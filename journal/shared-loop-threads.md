@@ -20,9 +20,9 @@ Netty's `ManualIoEventLoop` could have run several loops on one thread, but it f
 
 ## Method
 The machine was saturated by other work, and its host stole up to 45% of its time, so that a document took 1.3-2 times as long as on a quiet day. Separate runs could not be compared. A temporary patch therefore **switched between the designs within the
-same processes**, every 0.7-1.3 s, for 100-110 s after 70-85 s of warm-up. Each figure sums 19-45 intervals of all nodes. Admission and shard balancing were off. Nodes were sized for four cores, with JDK 25, direct origins and TLS between them.
+same processes**, every 0.7-2.4 s, for 100-150 s after 70-85 s of warm-up. Each figure sums 19-45 intervals of all nodes. Admission and shard balancing were off. Nodes were sized for four cores, with JDK 25, direct origins and TLS between them.
 
-The query loops are a control: they differed by up to 9% between the rows of runs A to D, and by 19% in E. *Lateness* is the time from when a step was due until it began, including the wait for a core.
+The query loops are a control: they differed by up to 9% between the rows of a run, except for 19% in E. *Lateness* is the time from when a step was due until it began, including the wait for a core.
 
 ## Results
 | Run | Threads; tolerated lateness; peer poll, ms | Network and peer loops, µs per document | Their wait for a core, µs | Switches per node and second | Mean lateness, ms: network / peer |
@@ -46,12 +46,18 @@ The query loops are a control: they differed by up to 9% between the rows of run
 | E: two nodes, 56,000, ticks fixed at 5 ms, a third of the time stolen | Own; none; 2 | 21.2 | 34.1 | 1,125 | |
 | | Shared; 2.5; 2.5 | 22.0 | 37.8 | 923 | |
 | | Shared; 5; 5 | 21.2 | 39.9 | 745 | |
+| F: two nodes, 16,000, on four saturated cores | Own; none; 2 | 25.5 | 111 | 962 | 3.4 / 1.1 |
+| | **Shared; 5; 2.5** | **23.7** | 93 | 874 | 4.0 / 2.1 |
+| | Shared; 2.5; 2.5 | 23.8 | 102 | 900 | 3.6 / 1.6 |
 
-**The kept setting saves 7-13% of these loops' CPU time and 40-50% of their switches while they have time to spare, and nothing in E,** where they were running or waiting for three of their five threads' time. A fixed tick of 5 ms overstates the gain, so A is the estimate:
+**The kept setting saves 7-13% of these loops' CPU time while they have time to spare, and nothing in E,** where they were running or waiting for three of their five threads' time. It saves 40-50% of their switches in A to C, and 9% in F. A fixed tick of 5 ms overstates the gain, so A is the estimate:
 about 1 µs of a quiet node's 14. The aim was 3 µs.
 
 A step begins 1-2 ms later. Most of that is a constant offset of a periodic poll, which does not lengthen the wait for it. In A, 1.7% of the network loops' steps were over 10 ms late, against 0.4%. The intervals were too short to attribute queries' latencies to them.
 More tolerance, or a poll of 5 ms, saves another 2-3%. Neither was taken, because [the first result pays for each millisecond of a hop](mesh.md#options-for-960-cores).
+
+**Admission sees the lateness of peer loops as a queue.** In F the delay of `peers` rose from 1.9 to 3.0 ms, where the window shrinks from 8-12 ms. The probes of the network loops wake a thread, and did not change. The effect on the rate that a saturated cluster admits
+was not measured. Running peer loops first would hide that lateness, but their flush would then precede the last network loop's results, which would wait for the next one.
 
 ## Smaller changes
 These are samples per 100 samples of parsing and hashing, in profiles of runs B and E before the change and A after it. All of the loops' samples were 600-680.
