@@ -42,7 +42,7 @@ final class MemberWeights {
     boolean adjustWeights() {
         boolean hasChanged = false;
         for (MemberWeight weight : weightsByMember.values()) {
-            hasChanged |= weight.adjustWeight();
+            hasChanged |= weight.adjustWeight(weightsByMember.size());
         }
         return hasChanged;
     }
