@@ -94,3 +94,26 @@ only then loses what it cannot serve.
 | One node is at half speed for 20 s of every 80 | Its share never rises again in 400 s |
 
 The rule was not run on real machines before this entry. Its price: a node at half speed now stays just below saturation, where it had the median's utilization.
+
+## When forwarding hides the delay
+On 60 machines (97f8f3a0), two nodes lost 2.0-2.4 of their 4 cores for minutes. By their received bytes they came down to 40% of a share, but only after 50-90 s and two handovers each. A third kept its pods for 110 s. Until then they had
+0.1-0.3 idle cores and ran a fraction of their queries. A node forwards three quarters of its queries at twice the mean delay plus 8 ms, which holds it just within the tolerance of the weights, without any reserve.
+
+Four real nodes of one core reproduced that. One was stopped for half of the time, in bursts of 10-60 ms. It stayed at 15-25 ms with all of its pods, until a burst put it 270-430 ms behind and all nodes refused.
+
+| Option | Verdict |
+| --- | --- |
+| Move shards at a utilization above 0.9 | Rejected on paper: the reported utilization hides most stolen time, and the true one was 0.88-0.94 on slow machines against a median of 0.74 |
+| A lower tolerance for every step | Rejected on paper: a host's wake-up latency does not fall with the load, so such a node would lose its shards in six handovers |
+| Ten samples at that delay lower a full weight once, and it does not rise while the delay stays | Chosen |
+
+One warm cluster was offered 26 homepages of 25 follows a second, about 80% of its capacity. The rules took turns twice, for 50 s from the start of the slowdown, with equal weights before each. A test suite shared the cores in the second round.
+
+| Rule | `busy` | p99 ratios: first result, 90% of rows, end | The same in the last 26 s |
+| --- | --- | --- | --- |
+| The former | 9.8%, 5.0% | 2.30, 2.20, 2.01 | 2.55, 2.44, 2.07 |
+| This rule, with a step to 60% | 2.0%, 9.8% | 2.16, 1.89, 1.72 | 2.07, 1.85, 1.53 |
+| This rule, with a step to 40% | 0, 0 | 1.57, 1.53, 1.67 | 1.53, 1.40, 1.47 |
+
+Every step now leaves 40% from seven nodes on. Up to five nodes it leaves 60% as before, which adds a tenth or more to each other node's share and which `ShardBalancingTest` expects. **The measurement favors 40% there too.**
+No larger cluster has run with this rule. It may lower the weights of more nodes than need it, on hosts whose wake-ups are merely slow.
