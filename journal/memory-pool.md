@@ -28,6 +28,7 @@ The capacity is 70% of the heap. The figures are percentages of an 8 GiB heap.
 | Running queries, with their unparsed bodies | 40 | 40 |
 | Windows of bodies in transfer, and arrived bytes | 2.1 each | 8.3 each |
 | Bodies announced to another node | 3.1 | 12.5 |
+| Documents being indexed | 0 | 2.3 |
 | Logs being read | 2.5 | 10 |
 | Unsent responses, and decoded rows | 3.1 each | 12.5 each per event loop |
 
@@ -36,13 +37,14 @@ The capacity is 70% of the heap. The figures are percentages of an 8 GiB heap.
 | Retained documents | 8 | At once |
 | Document indexes, compiled contexts | 3.1, 1.6 | At once |
 | Pod responses, replayable results | 6.3 each | At their next periodic sweep |
-| Ended queries | 10 | The same |
+| The executor's copies of large and of hot documents | 1.6, 0.8 | At once, and at the next sweep |
+| Ended queries | 10 | At their next periodic sweep |
 
-Caches begin to shrink when working memory passes 35%. They may use the unused guarantees, and other working memory may not. A query cannot
+Caches leave 64 MiB of the capacity unused, or an eighth of a heap below 512 MiB, and begin to shrink when working memory passes 31%. They may use the unused guarantees, and other working memory may not. A query cannot
 wait for memory, so lowering the queries' limit would fail accepted ones. The replayable results poll because closing one takes the lock of the announced bodies, whose holder may be the revoking thread.
 
-Outside the pool, under limits of their own, remain: idempotency keys and proofs (12.5% at worst), tokens and keys (about 10%), request bodies (3% per port), the executor's
-copies of hot and large documents, and a document while it is being indexed. With all of those full as well, the sum is still about the whole heap.
+Outside the pool, under limits of their own, remain: idempotency keys and proofs (12.5% at worst), tokens and keys (about 10%) and request bodies (3% per port).
+With all of those full as well, the sum is still about the whole heap.
 
 ## Large queries
 
@@ -63,4 +65,4 @@ Two further runs of the last script, with JDK 17 on a machine that was loaded th
 got `unavailable`; the cause was not traced. In every run, admission refused most queries, so the consumers did not all reach their maxima together. `MemoryPoolTest` covers that case without a heap.
 
 A fourth run logged the collector. Working memory reached 278 MiB and the caches' limit fell to 76. Full or degenerated collections left 326-365 MiB, which agrees with the
-accounts, but the longest paused a node for 0.7-0.9 s. So a full pool is not free on a small heap and starved cores, and [a later run exhausted the heap](bugs/full-pool-exhausts-small-heap.md). A lower share than 70% was not tried.
+accounts, but the longest paused a node for 0.7-0.9 s. So a full pool is not free on a small heap and starved cores, and [a later run exhausted the heap](bugs/full-pool-exhausts-small-heap.md).

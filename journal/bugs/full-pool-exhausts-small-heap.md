@@ -1,9 +1,28 @@
-# A full memory pool can exhaust a small heap
+# A full memory pool exhausted a small heap
 
-**Open.** `load-all-memory-consumers` loads every consumer of [the memory pool](../memory-pool.md) at once, on nodes with a heap of 512 MiB. After several runs that passed, a node exited with `OutOfMemoryError` in one at 2b7d1f13,
-on five cores. The highest sampled working memory was 276 MiB, and its sum with the caches' limit 367, for a capacity of 358.
+- **Found by** `load-all-memory-consumers`, which loads every consumer of [the memory pool](../memory-pool.md) at once. With 512 MiB, a node exited with `OutOfMemoryError` in one run of several.
+  With `HEAP_MIB=384` it did in two of three.
+- **Cause:** five heap dumps, two of them at the exit, showed memory that the pool did not count. At one exit, the queries' account had 92 MiB while they held about twice that.
 
-The cause is not traced. The pool leaves 154 MiB for everything else, including keys, tokens, request bodies and the garbage of a collector cycle, and its accounts are estimates.
-A smaller share on small heaps is the first thing to try. The script has not run against 0.3.0, whose limits added up to more than the heap.
+| Uncounted | Largest size seen, MiB | Fix |
+| --- | --- | --- |
+| Finished indexes that wait for their query's next slice. They were bounded only per query | 84, partly counted | Beyond one document's limit in all, a query that holds an index gets no further one |
+| A 64 KiB chunk of a dictionary and its header exceed a quarter of the collector's region of 256 KiB | A third of the dictionaries, by calculation | Chunks are 64 bytes shorter |
+| The largest buffer that a query's log record had needed | 22 | A buffer above 64 KiB is dropped with its record |
+| A document while it is being indexed | 8 | The reservations have an account |
+| The executor's caches of large and of hot documents | 7; each may have 32 | Each has an account |
+| Small results that wait for their query, fixed tables, and records on their way to the log | 36, 14 and 8 | Not counted. The caches leave 64 MiB of headroom |
 
-The script's load and checks are unchanged. Its expectation is `unsteady` until this is fixed.
+The changes were measured in two groups, not singly. The figure is the most that a full collection left, in MiB, with JDK 17 on four cores that other work shared.
+
+| Version | 512 MiB | 384 MiB |
+| --- | --- | --- |
+| Before (97f8f3a0) | 458, 388, 439, 418 | Exit, exit, 299 |
+| All but the bound on finished indexes | 396, 411, 354, 371, 397 | 317, 325, 295 |
+| All | 332, 350, 368, 347, 334 | 286, 311, 311, 329, 313 |
+
+**Failed:** taking the headroom from the whole capacity left 341-397 MiB. But the guarantees then filled the pool, so responses could borrow nothing, and 20-34 slow streams a run were cut instead of 0-3.
+
+**What remains:** the margin at 384 MiB is small. A query's unparsed bodies also count only from its next slice, though their own budget bounds them.
+
+**Tests:** the script, `ParserPoolTest`, `MemoryPoolTest` and `HotDocumentCacheTest`.

@@ -3,7 +3,7 @@
 import * as h from './harness.mjs';
 import * as l from './load-support.mjs';
 
-const HEAP_MIB = 512;
+const HEAP_MIB = Number(process.env.HEAP_MIB ?? 512);
 const POOL_SHARE = 0.7;
 /** The pool notices usage in steps, and each kind of body may exceed its limit by one body. */
 const TOLERANCE_SHARE = 0.1;

@@ -32,6 +32,7 @@ final class DocumentIndexCache {
 
     private final Cache<IndexKey, IndexedDocument> cache;
     private final Map<IndexKey, SharedIndex> heldIndexes = new HashMap<>();
+    private long heldBytes;
 
     DocumentIndexCache(MemoryAccount memory, LongSupplier nanoClock) {
         cache = Caffeine.newBuilder()
@@ -65,6 +66,11 @@ final class DocumentIndexCache {
         return holdIndex(key, document);
     }
 
+    /** Returns the size of the indexes that have a holder, each counted once. */
+    synchronized long getHeldBytes() {
+        return heldBytes;
+    }
+
     private SharedIndex holdIndex(IndexKey key, IndexedDocument document) {
         SharedIndex index = new SharedIndex(key, document);
         heldIndexes.put(key, index);
@@ -80,6 +86,7 @@ final class DocumentIndexCache {
         private SharedIndex(@Nullable IndexKey key, IndexedDocument document) {
             this.key = key;
             this.document = document;
+            heldBytes += document.getRetainedBytes();
         }
 
         IndexedDocument getDocument() {
@@ -96,6 +103,7 @@ final class DocumentIndexCache {
             synchronized (DocumentIndexCache.this) {
                 if (--holderCount == 0) {
                     heldIndexes.remove(key, this);
+                    heldBytes -= document.getRetainedBytes();
                 }
             }
         }

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task reserves its memory before it starts: an amount in proportion to its body, and if that proves too little,
  * the limit for one document in a second attempt. The reservations never exceed one and a half times that limit, so
- * small tasks pass while a large one runs. While the {@link MemoryPool} is full, one task runs at a time. A query's tasks wait while it has not read the indexes that are finished.
+ * small tasks pass while a large one runs. While the {@link MemoryPool} is full, one task runs at a time. A query's tasks
+ * wait while its unread indexes exceed a quarter of that limit, or while it has one and those of all queries exceed the limit.
+ * The second bound is needed because a query's memory includes an index only from its next slice on.
  *
  * <p>Thread-safe: all state is guarded by this object, which is not held while a task is handed to the executor.
  */
@@ -294,7 +296,10 @@ public final class ParserPool {
         }
 
         private boolean mayStartTask() {
-            return runningTaskCount < maxTasksPerClient && heldBytes <= maxDocumentBytes / UNREAD_INDEX_DIVISOR;
+            return runningTaskCount < maxTasksPerClient
+                    && (heldBytes == 0
+                            || (heldBytes <= maxDocumentBytes / UNREAD_INDEX_DIVISOR
+                                    && indexes.getHeldBytes() <= maxDocumentBytes));
         }
 
         private void updateWaiting() {

@@ -135,6 +135,26 @@ class ParserPoolTest {
     }
 
     @Test
+    void pausesQueriesWithUnreadIndexesWhileThoseOfAllExceedTheLimit() {
+        String text = "<a> <b> '" + "x".repeat(MAX_DOCUMENT_BYTES / 16) + "' .";
+        List<ParserPool.Client> clients =
+                IntStream.range(0, 17).mapToObj(index -> pool.openClient()).toList();
+        List<CompletableFuture<SharedIndex>> indexes = IntStream.range(0, clients.size())
+                .mapToObj(index -> clients.get(index).submitJob(createJob(index, text, null)))
+                .toList();
+        assertThat(runTasks()).isEqualTo(clients.size());
+
+        CompletableFuture<SharedIndex> next = clients.get(0).submitJob(createJob(100, SMALL_TEXT, null));
+        assertThat(runTasks()).isZero();
+
+        IntStream.range(1, 9)
+                .forEach(index ->
+                        clients.get(index).releaseIndex(indexes.get(index).join()));
+        runTasks();
+        assertThat(next).isCompleted();
+    }
+
+    @Test
     void cancelsOnlyTheClosedQuerysTasks() {
         String text = SMALL_TEXT.repeat(10_000);
         ParserPool.Client closed = pool.openClient();
