@@ -92,6 +92,7 @@ are less strict than they once were.
 - [The data plane](data-plane.md)
 - [The owner's path of a request](owner-path.md)
 - [Shared threads for busy loops](shared-loop-threads.md)
+- [Shared threads and the steadier window on virtual machines](shared-threads-on-virtual-machines.md)
 - [Where the time goes with paced loops](where-the-time-goes-paced-loops.md)
 - [Where the time goes with median-driven admission](where-the-time-goes-median-admission.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
