@@ -147,7 +147,7 @@ is the age of its request plus the time until another node sends it. The second 
 | A standby node always repeats requests that are older than 1.3 s | Meets the target for queries on other nodes. It costs about 2% more requests at all times, on unbatched connections, and most go to failing pods |
 | The owner borrows its 8th to 10th permit from the standby, per pod. Executors turn to the standby after 0.3 s of silence | About 3 s by the rows above, and no loss of rate. The best candidate, but a second lease protocol on the path of every burst |
 
-None was built; [a second sender](second-sender.md) was, later. Half of the resumed queries lose over 3 s too, which at 60 nodes is nearly the whole 1% that the target allows.
+None was built; [a second sender](second-sender.md) was, later, and then deleted. Half of the resumed queries lose over 3 s too, which at 60 nodes is nearly the whole 1% that the target allows.
 
 ## An election
 

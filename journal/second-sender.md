@@ -4,8 +4,8 @@
 A killed or paused node may add 1.5 s to 90% of the rows and 3 s to the end, at p99. With [standby permits](failover.md) its pods get no request for 1.5 s,
 because the owner may have used all ten permits in its last second. A request to a stalled pod then starts its timeout again.
 
-**Second senders are built but off** (`MembershipConfig.HAS_SECOND_SENDERS`). In a simulation with direct origins they meet the target for the rows, and not reliably that for the
-end. Four real nodes without direct origins missed both. They also lengthen the tails without a fault. Standby permits stay the default, and miss both targets.
+**Second senders were built and then deleted;** 6f7fda1f added them, and 97f8f3a0 has them behind a switch. In a simulation with direct origins they meet both targets for the queries that are not resumed.
+But they lengthen the tails without a fault, and four real nodes without direct origins missed both targets. [Standby permits stay](#the-decision), and miss the target for the end.
 
 ## Design
 | Question | Answer | Rejected on paper |
@@ -67,7 +67,25 @@ The likely cause is the limit of two in transit. Without confirmations, a stalle
 
 On the simulated clock the limit held in 300 seeds of `RandomFaultTest` with second senders, and in 130 of `ClusterSimulationTest`, 30 of them with paused servers.
 
-## What remains
+## The decision
+`FailoverBenchmark 12 4 25 4 2 KILL PAUSE DIRECT_ORIGINS` at 97f8f3a0, with and without `SECOND_SENDERS`: four seeds and homepages of 1,790 documents, so a lost node again has about as many as one of 60 has of a full homepage.
+Its share of the rows and of the resumed queries is five times too high. Added seconds, as median / p90 / p99:
+
+| Fault | Permits | End, 76-79 running on other nodes | End, 8 resumed | End, all 397-422 | 90% of rows, all |
+| --- | --- | --- | --- | --- | --- |
+| Kill | Standby | 1.5 / 3.7 / 4.9 | 3.6 / 4.8 / 5.6 | 0 / 2.0 / 3.9 | 0 / 0.1 / 2.0 |
+| | Second senders | 0.4 / 1.8 / 2.4 | 3.7 / 5.4 / 6.5 | 0 / 1.2 / 3.3 | 0 / 0.1 / 0.7 |
+| Pause | Standby | 1.6 / 3.9 / 5.3 | 4.2 / 5.0 / 5.9 | 0 / 2.3 / 4.6 | 0 / 0.1 / 2.2 |
+| | Second senders | 0.7 / 2.3 / 2.8 | 4.5 / 6.4 / 8.5 | 0 / 1.6 / 4.3 | 0 / 0.1 / 0.4 |
+
+Second senders are clearly better through a fault at direct origins, and with the resumed queries of 60 nodes would probably meet both targets there. This light load shows no cost without a fault,
+but the model at 20 a second does: the end's p99 ratio rises from 1.51 to 1.80, and without direct origins two bounds break. Those bounds hold all the time, and sixty nodes already miss them.
+
+A switch was not worth keeping either. It was a constant that no operator could set, nodes that disagreed on it would break the pod limit, and it had the gaps below. Its branches lay on the path of every request.
+
+No tuning of standby permits reaches 3 s. The slowest queries had a request to a stalled pod that was 2-3 s old at the fault, and it is sent again 1.5 s later. Lending permits, described at the end, remains the design to build.
+
+## What remained
 1. **The end.** Resumed queries lost up to 6.4 s after either fault, and queries that arrived after a pause up to 4.3 s. The causes were not traced. The guess for the later ones is the paused node's return: a handover leaves an owner three
    permits, and a new second sender has one for 3 s.
 2. **Documents.** Queries that arrived after the kill read 99.93% and 99.95% of their control's documents, against 99.99%. In the second run, the listed misses were `timeout`, `unreachable` or

@@ -30,11 +30,6 @@ public record PermitGrant(int permitCount, int maxInTransitCount) {
         return of(Math.min(permitCount, maxPermitCount), maxInTransitCount);
     }
 
-    /** Returns the sum of two grants of disjoint permits. */
-    public PermitGrant addGrant(PermitGrant other) {
-        return of(permitCount + other.permitCount, maxInTransitCount + other.maxInTransitCount);
-    }
-
     /** Returns what both this grant and {@code other} allow. */
     public PermitGrant intersectGrant(PermitGrant other) {
         return of(Math.min(permitCount, other.permitCount), Math.min(maxInTransitCount, other.maxInTransitCount));

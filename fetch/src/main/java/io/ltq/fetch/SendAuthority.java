@@ -47,11 +47,6 @@ public interface SendAuthority {
         return getPermitGrant(shard, nowNanos).permitCount() > 0;
     }
 
-    /** Returns the permits of a second sender, to which sessions pass the requests for {@code shard} that this process returns. */
-    default int getOverflowPermitCount(int shard) {
-        return 0;
-    }
-
     /** Returns false if {@link #countFormerRequests} is 0 for every shard and the last {@link #MAX_SERVER_PAUSE_NANOS}. */
     default boolean hasFormerOwners(long nowNanos) {
         return false;

@@ -1,6 +1,5 @@
 package io.ltq.cluster.membership;
 
-import io.ltq.cluster.membership.view.PermitPool;
 import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.fetch.PermitGrant;
@@ -32,12 +31,20 @@ final class LeaseAuthority implements SendAuthority {
     @Override
     public PermitGrant getPermitGrant(int shard, long nowNanos) {
         Lease currentLease = lease;
-        if (currentLease == null) {
+        if (currentLease == null || nowNanos - currentLease.expiryNanos() >= 0) {
             return PermitGrant.NONE;
         }
-        PermitTable newest = table;
-        PermitGrant grant = computeGrant(currentLease, currentLease.table(), newest, shard, nowNanos);
-        return newest.getSecondTable() == null ? grant : grant.addGrant(getSecondGrant(shard, nowNanos));
+        // The lease's expiry changes only with a renewal, so the event loops seldom write this field.
+        long idleNanos = currentLease.expiryNanos() + ARRIVAL_BOUND_NANOS + MAX_SERVER_PAUSE_NANOS;
+        if (idleNanos - idleFromNanos > 0) {
+            idleFromNanos = idleNanos;
+        }
+        PermitGrant grant =
+                currentLease.table().getGrant(shard, nowNanos).intersectGrant(table.getGrant(shard, nowNanos));
+        Registration self = currentLease.table().getSelf();
+        return self != null && currentLease.expiryNanos() - nowNanos <= self.reducedLeaseNanos()
+                ? grant.limitPermits(grant.maxInTransitCount())
+                : grant;
     }
 
     @Override
@@ -49,25 +56,6 @@ final class LeaseAuthority implements SendAuthority {
                 && table.getGrant(shard, nowNanos).permitCount() > 0;
     }
 
-    /** Returns the part of {@link #getPermitGrant} that this node has as a second sender. */
-    PermitGrant getSecondGrant(int shard, long nowNanos) {
-        Lease currentLease = lease;
-        PermitTable leased = currentLease == null ? null : currentLease.table().getSecondTable();
-        PermitTable newest = table.getSecondTable();
-        return currentLease == null || leased == null || newest == null
-                ? PermitGrant.NONE
-                : computeGrant(currentLease, leased, newest, shard, nowNanos);
-    }
-
-    @Override
-    public int getOverflowPermitCount(int shard) {
-        PermitTable newest = table;
-        PermitTable second = newest.getSecondTable();
-        return second != null && newest.isOwnShard(shard) && !second.isOwnShard(shard)
-                ? PermitPool.SECOND.getPermitCount()
-                : 0;
-    }
-
     @Override
     public boolean hasFormerOwners(long nowNanos) {
         return table.getFormerOwners().hasUnreadRequests(nowNanos);
@@ -75,7 +63,7 @@ final class LeaseAuthority implements SendAuthority {
 
     @Override
     public int countFormerRequests(int shard, long sinceNanos) {
-        return table.countFormerRequests(shard, sinceNanos);
+        return table.getFormerOwners().countRequests(shard, sinceNanos);
     }
 
     /** Returns whether this node's successors need not wait for evidence that servers read. */
@@ -116,23 +104,5 @@ final class LeaseAuthority implements SendAuthority {
 
     long getExpiryCount() {
         return expiryCount.get();
-    }
-
-    /** {@code leased} and {@code newest} are tables of the same pool. */
-    private PermitGrant computeGrant(
-            Lease currentLease, PermitTable leased, PermitTable newest, int shard, long nowNanos) {
-        if (nowNanos - currentLease.expiryNanos() >= 0) {
-            return PermitGrant.NONE;
-        }
-        // The lease's expiry changes only with a renewal, so the event loops seldom write this field.
-        long idleNanos = currentLease.expiryNanos() + ARRIVAL_BOUND_NANOS + MAX_SERVER_PAUSE_NANOS;
-        if (idleNanos - idleFromNanos > 0) {
-            idleFromNanos = idleNanos;
-        }
-        PermitGrant grant = leased.getGrant(shard, nowNanos).intersectGrant(newest.getGrant(shard, nowNanos));
-        Registration self = leased.getSelf();
-        return self != null && currentLease.expiryNanos() - nowNanos <= self.reducedLeaseNanos()
-                ? grant.limitPermits(grant.maxInTransitCount())
-                : grant;
     }
 }

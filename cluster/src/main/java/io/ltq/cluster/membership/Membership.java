@@ -19,15 +19,6 @@ public interface Membership extends SendAuthority {
     @Nullable
     Member getOwner(int shard);
 
-    default boolean hasSecondSenders() {
-        return false;
-    }
-
-    /** Returns the member that takes the requests for {@code shard} while its owner is silent or has no free permit, if any. */
-    default @Nullable Member getSecondSender(int shard) {
-        return null;
-    }
-
     /** Counts a request of this node's queries for {@code shard}, so that owners can be balanced. */
     void countRequest(int shard);
 

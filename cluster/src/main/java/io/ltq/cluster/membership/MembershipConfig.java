@@ -1,7 +1,6 @@
 package io.ltq.cluster.membership;
 
 import io.ltq.cluster.ClusterTimes;
-import io.ltq.cluster.membership.view.PermitPool;
 import io.ltq.fetch.SendAuthority;
 import java.time.Duration;
 
@@ -12,16 +11,8 @@ import java.time.Duration;
  * @param removalTimeout how long a member whose connections are still open may be silent before it is removed
  * @param standbyPermitCount the permits of each pod that this node never has in transit together with the others, so
  *     that its successor can use them without waiting for the arrival bound. See journal/pod-permits.md.
- * @param hasSecondSenders whether each pod has a second sender. It must be the same on all nodes, or the pod limit is lost
  */
-public record MembershipConfig(
-        Duration lease, Duration removalTimeout, int standbyPermitCount, boolean hasSecondSenders) {
-    /**
-     * At direct origins, second senders bring what a lost node adds to the rows' p99 under 1.5 s. They are off because they lengthen the
-     * tails without a fault, and miss the target for the end. Turn them on once the gaps in journal/second-sender.md are closed.
-     */
-    private static final boolean HAS_SECOND_SENDERS = false;
-
+public record MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {
     public static final MembershipConfig DEFAULT =
             new MembershipConfig(Duration.ofMillis(800), Duration.ofMillis(1500), 3);
 
@@ -42,18 +33,6 @@ public record MembershipConfig(
             throw new IllegalArgumentException("the standby permit count must be in [0, " + MAX_STANDBY_PERMIT_COUNT
                     + "], got " + standbyPermitCount);
         }
-    }
-
-    public MembershipConfig(Duration lease, Duration removalTimeout, int standbyPermitCount) {
-        this(lease, removalTimeout, standbyPermitCount, HAS_SECOND_SENDERS);
-    }
-
-    public MembershipConfig withSecondSenders() {
-        return new MembershipConfig(lease, removalTimeout, standbyPermitCount, true);
-    }
-
-    PermitPool getOwnerPool() {
-        return hasSecondSenders ? PermitPool.FIRST : PermitPool.WHOLE;
     }
 
     int getMaxInTransitCount() {

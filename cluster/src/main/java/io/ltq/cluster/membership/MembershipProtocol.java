@@ -87,14 +87,7 @@ final class MembershipProtocol {
         ClusterView placeholder = ClusterView.createEmpty("", joinPlanner.startupPolicy());
         this.order = new SuccessionOrder(placeholder, NO_ID);
         this.authority = new LeaseAuthority(
-                new PermitTable(
-                        placeholder,
-                        joinPlanner.self(),
-                        joinPlanner.config().getOwnerPool(),
-                        null,
-                        leaseNanos,
-                        time.getNanos()),
-                time.getNanos());
+                new PermitTable(placeholder, joinPlanner.self(), null, leaseNanos, time.getNanos()), time.getNanos());
     }
 
     LeaseAuthority getAuthority() {
@@ -254,8 +247,7 @@ final class MembershipProtocol {
         } else {
             supervisor.getDetector().recordViewChange(previous.getView(), view, time.getNanos());
         }
-        PermitTable table = new PermitTable(
-                view, joinPlanner.self(), joinPlanner.config().getOwnerPool(), previous, leaseNanos, time.getNanos());
+        PermitTable table = new PermitTable(view, joinPlanner.self(), previous, leaseNanos, time.getNanos());
         authority.setTable(table);
         order = new SuccessionOrder(view, getSelfId());
         viewListener.accept(view);

@@ -4,7 +4,6 @@ import io.ltq.cluster.Member;
 import io.ltq.cluster.coordinator.CoordinatorClients;
 import io.ltq.cluster.membership.balance.MemberLoad;
 import io.ltq.cluster.membership.view.ClusterView;
-import io.ltq.cluster.membership.view.PermitTable;
 import io.ltq.cluster.membership.view.ProtocolRange;
 import io.ltq.cluster.membership.view.Registration;
 import io.ltq.cluster.membership.view.VersionedPolicy;
@@ -172,20 +171,12 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     /** Permits that a successor holds in advance are not offered, so that queued requests move on to the owner. */
     @Override
     public PermitGrant getPermitGrant(int shard, long nowNanos) {
-        return isOwnedElsewhere(shard)
-                ? authority.getSecondGrant(shard, nowNanos)
-                : authority.getPermitGrant(shard, nowNanos);
+        return isOwnedElsewhere(shard) ? PermitGrant.NONE : authority.getPermitGrant(shard, nowNanos);
     }
 
     @Override
     public boolean allowsBuffering(int shard, long nowNanos) {
-        return (!isOwnedElsewhere(shard) && authority.allowsBuffering(shard, nowNanos))
-                || authority.getSecondGrant(shard, nowNanos).permitCount() > 0;
-    }
-
-    @Override
-    public int getOverflowPermitCount(int shard) {
-        return authority.getOverflowPermitCount(shard);
+        return !isOwnedElsewhere(shard) && authority.allowsBuffering(shard, nowNanos);
     }
 
     @Override
@@ -217,17 +208,6 @@ public final class ZooKeeperMembership implements Membership, AutoCloseable {
     @Override
     public @Nullable Member getOwner(int shard) {
         return authority.getTable().getOwner(shard);
-    }
-
-    @Override
-    public boolean hasSecondSenders() {
-        return settings.config().hasSecondSenders();
-    }
-
-    @Override
-    public @Nullable Member getSecondSender(int shard) {
-        PermitTable second = authority.getTable().getSecondTable();
-        return second == null ? null : second.getOwner(shard);
     }
 
     @Override

@@ -58,20 +58,19 @@ final class BatchDispatcher {
     private void sendBatch(RequestBatch batch) {
         // Each of the first two loops reads a table of all shards, and is short enough for its misses to overlap.
         int requestCount = batch.slots.size();
-        for (int index = 0; index < requestCount && !batch.isDiverted; index++) {
+        for (int index = 0; index < requestCount; index++) {
             membership.countRequest(batch.shards.getInt(index));
         }
         @Nullable Member[] owners = new Member[requestCount];
         for (int index = 0; index < requestCount; index++) {
-            int shard = batch.shards.getInt(index);
-            owners[index] = batch.isDiverted ? membership.getSecondSender(shard) : membership.getOwner(shard);
+            owners[index] = membership.getOwner(batch.shards.getInt(index));
         }
         try {
             for (int index = 0; index < requestCount; index++) {
                 int slot = batch.slots.getInt(index);
                 addRequest(owners[index], slot, batch.session.getRequests().getPriority(slot));
             }
-            unsentGroups.forEach(group -> sendGroup(group, batch.session, batch.isDiverted));
+            unsentGroups.forEach(group -> sendGroup(group, batch.session));
         } finally {
             // Slots that remained would be sent as those of the next session.
             for (Group group : unsentGroups) {
@@ -97,16 +96,14 @@ final class BatchDispatcher {
         }
     }
 
-    private void sendGroup(Group group, ClusterSession session, boolean isDiverted) {
+    private void sendGroup(Group group, ClusterSession session) {
         if (group.owner != null && (group.sender == null || group.sender.isClosed())) {
             group.sender = senders.findSender(group.owner);
         }
-        if (group.sender != null && !group.sender.isBypassed()) {
+        if (group.sender != null) {
             group.sender.sendRequests(session, group.slots, group.priority);
         } else if (membership.getSelf().equals(group.owner)) {
             session.requestLocally(group.slots);
-        } else if (!isDiverted && membership.hasSecondSenders()) {
-            session.divertRequests(group.slots);
         } else {
             group.slots.forEach(session::deferRequest);
         }

@@ -266,22 +266,12 @@ final class ClusterSession implements FetchSession {
         DeferredRequests.Batch deferred = deferredRequests.takeRequests();
         if (deferred != null) {
             recordFaultDelay(deferred.waitNanos());
-            dispatcher.dispatchBatch(createBatch(deferred.slots()));
+            RequestBatch retries = new RequestBatch(this, deferred.slots().size());
+            deferred.slots()
+                    .forEach(slot -> retries.addRequest(
+                            slot, router.getShard(requests.copyUrl(slot)), requests.getPriority(slot)));
+            dispatcher.dispatchBatch(retries);
         }
-    }
-
-    /** Sends the requests in {@code slots}, which it does not retain, to their pods' second senders. */
-    void divertRequests(IntList slots) {
-        RequestBatch batch = createBatch(slots);
-        batch.isDiverted = true;
-        dispatcher.dispatchBatch(batch);
-    }
-
-    private RequestBatch createBatch(IntList slots) {
-        RequestBatch batch = new RequestBatch(this, slots.size());
-        slots.forEach(
-                slot -> batch.addRequest(slot, router.getShard(requests.copyUrl(slot)), requests.getPriority(slot)));
-        return batch;
     }
 
     private void addRequest(NewRequest request, RequestBatch batch) {
@@ -303,9 +293,7 @@ final class ClusterSession implements FetchSession {
     private void onLocalReturn(int slot) {
         if (requests.releaseRequest(slot, LOCAL_HOLDER)) {
             recordReturn(slot);
-            if (!router.tryDivertRequest(this, slot, null)) {
-                router.retryRequest(this, slot);
-            }
+            router.retryRequest(this, slot);
         }
     }
 

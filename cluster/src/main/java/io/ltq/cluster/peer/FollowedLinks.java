@@ -17,14 +17,15 @@ final class FollowedLinks {
 
     private static final class Link {
         final RequestSender sender;
+        final String url;
         int slot = UNCLAIMED;
-        boolean isReturned;
 
         @Nullable
         FetchResult result;
 
-        Link(RequestSender sender) {
+        Link(RequestSender sender, String url) {
             this.sender = sender;
+            this.url = url;
         }
     }
 
@@ -41,7 +42,7 @@ final class FollowedLinks {
     }
 
     synchronized void addLink(RequestSender sender, int requestNumber, String url) {
-        Link link = new Link(sender);
+        Link link = new Link(sender, url);
         openLinks.put(new Key(sender, requestNumber), link);
         unclaimedLinksByUrl.put(url, link);
     }
@@ -54,9 +55,6 @@ final class FollowedLinks {
         Link link;
         synchronized (this) {
             link = unclaimedLinksByUrl.remove(url);
-            if (link != null && link.isReturned) {
-                return link.sender.tryDivertRequest(session, slot);
-            }
             if (link != null && link.result == null) {
                 link.slot = slot;
                 link.sender.adoptRequest(session, slot);
@@ -80,7 +78,9 @@ final class FollowedLinks {
             return UNCLAIMED;
         }
         link.result = result;
-        link.isReturned = result == null;
+        if (result == null) {
+            unclaimedLinksByUrl.remove(link.url, link);
+        }
         return link.slot;
     }
 

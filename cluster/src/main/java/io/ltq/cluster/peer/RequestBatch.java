@@ -10,9 +10,6 @@ final class RequestBatch {
     final IntArrayList shards;
     boolean isUrgent;
 
-    /** Whether the requests go to their pods' second senders. */
-    boolean isDiverted;
-
     RequestBatch(ClusterSession session, int capacity) {
         this.session = session;
         slots = new IntArrayList(capacity);

@@ -12,7 +12,6 @@ import io.ltq.engine.spi.Representation;
 import io.ltq.fetch.FetchPolicy;
 import io.ltq.fetch.pod.PodLocator;
 import io.netty.channel.EventLoopGroup;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,7 +41,6 @@ final class RequestRouter {
 
     private final TransportContext context;
     private final Membership membership;
-    private final SenderLookup senders;
 
     private final MemoryAccount hotDocumentMemory;
     private final Map<Long, ClusterSession> sessions = new ConcurrentHashMap<>();
@@ -54,7 +52,6 @@ final class RequestRouter {
     RequestRouter(TransportContext context, SenderLookup senders, EventLoopGroup eventLoops, long maxCacheBytes) {
         this.context = context;
         this.membership = context.membership();
-        this.senders = senders;
 
         hotDocumentMemory = HotDocumentCache.createMemoryAccount(maxCacheBytes);
         this.policyState = new PolicyState(membership.getPolicy(), hotDocumentMemory);
@@ -129,23 +126,6 @@ final class RequestRouter {
     /** The cache's keys are URLs, which do not tell an issuer's response from a document. */
     private static boolean usesHotDocuments(FetchContext fetchContext) {
         return fetchContext.representation() == Representation.RDF;
-    }
-
-    /**
-     * Sends a returned request to its pod's second sender if the pod's owner has returned it, and returns whether it has.
-     *
-     * @param source null for this node's fetcher
-     */
-    boolean tryDivertRequest(ClusterSession session, int slot, @Nullable RequestSender source) {
-        Member owner = membership.hasSecondSenders()
-                ? membership.getOwner(getShard(session.getRequests().copyUrl(slot)))
-                : null;
-        boolean isOverflow = owner != null
-                && (source == null ? owner.equals(membership.getSelf()) : source.equals(senders.findSender(owner)));
-        if (isOverflow) {
-            session.divertRequests(IntList.of(slot));
-        }
-        return isOverflow;
     }
 
     MemoryAccount getMemoryAccount() {

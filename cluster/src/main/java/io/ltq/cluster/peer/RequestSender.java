@@ -78,16 +78,6 @@ final class RequestSender {
         return closed;
     }
 
-    /** Returns whether this connection's requests go to second senders, because the peer is silent. */
-    boolean isBypassed() {
-        return context.membership().hasSecondSenders() && connection.isSilent();
-    }
-
-    /** Returns whether a request that the peer has returned goes to its pod's second sender. */
-    boolean tryDivertRequest(ClusterSession session, int slot) {
-        return router.tryDivertRequest(session, slot, this);
-    }
-
     /** Sends the requests in {@code slots}, which it does not retain. */
     void sendRequests(ClusterSession session, IntList slots, FetchPriority priority) {
         for (int start = 0; start < slots.size(); start += MAX_REQUESTS_PER_MESSAGE) {
@@ -216,9 +206,6 @@ final class RequestSender {
                     .forEach(session -> session.recordNetworkDelay(delayNanos));
         }
         window.listQueuedSessions().forEach(session -> session.recordFaultDelay(ClusterTimes.TICK_INTERVAL.toNanos()));
-        if (isBypassed()) {
-            releaseOpenRequests();
-        }
     }
 
     void readOccupancy(ByteBuf input) {
@@ -233,11 +220,6 @@ final class RequestSender {
 
     void retryOpenRequests() {
         closed = true;
-        releaseOpenRequests();
-    }
-
-    /** A late result is ignored. */
-    private void releaseOpenRequests() {
         for (ClusterSession session : router.getSessions()) {
             session.getFollowedLinks().removeLinks(this);
             RequestTable requests = session.getRequests();
@@ -265,9 +247,7 @@ final class RequestSender {
         }
         if (result == null) {
             session.recordReturn(slot);
-            if (!tryDivertRequest(session, slot)) {
-                router.retryRequest(session, slot);
-            }
+            router.retryRequest(session, slot);
             return;
         }
         if (result instanceof Fetched document) {

@@ -101,29 +101,6 @@ class RandomFaultTest {
         });
     }
 
-    @Test
-    void keepsPodLimitAndRecoversWithSecondSenders() {
-        LongStream.range(0, Long.getLong("ltq.seedCount", 30)).parallel().forEach(seed -> {
-            int nodeCount = 2 + (int) (seed % 5);
-            SimulatedCluster cluster = new SimulatedCluster(
-                    seed,
-                    nodeCount,
-                    MembershipConfig.DEFAULT.withSecondSenders(),
-                    index -> seed % 2 == 0 ? null : "zone-" + index % 3,
-                    125);
-            runFaults(cluster, nodeCount, (faulty, index) -> {
-                Simulation simulation = faulty.getSimulation();
-                if (simulation.getRandom().nextBoolean()) {
-                    faulty.getNode(index)
-                            .delayPackets(
-                                    simulation.drawDuration((int) SimulatedSender.ARRIVAL_BOUND.toMillis()),
-                                    simulation.drawDuration(5000));
-                }
-                injectFault(faulty, index, RandomFaultTest::createPatternPolicy);
-            });
-        });
-    }
-
     private static FetchPolicy createPatternPolicy(int number) {
         return SimulatedCluster.createPolicy("p" + number);
     }

@@ -122,12 +122,9 @@ final class SimulatedCluster {
     int getMinPermitCount() {
         return IntStream.range(0, POD_COUNT)
                 .map(pod -> nodesByPort.values().stream()
-                                .mapToInt(node -> node.getOwnerPermitCount(pod))
-                                .max()
-                                .orElse(0)
-                        + nodesByPort.values().stream()
-                                .mapToInt(node -> node.getSecondPermitCount(pod))
-                                .sum())
+                        .mapToInt(node -> node.getOwnerPermitCount(pod))
+                        .max()
+                        .orElse(0))
                 .min()
                 .orElseThrow();
     }

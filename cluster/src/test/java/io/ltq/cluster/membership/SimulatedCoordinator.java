@@ -75,16 +75,15 @@ public final class SimulatedCoordinator {
                 response -> transmitMessage(connected, Duration.ZERO, () -> clientThread.execute(response)));
     }
 
-    /** Creates a node's membership. The two paths carry its messages, and may lose them. */
+    /** Creates a node's membership with default settings. The two paths carry its messages, and may lose them. */
     public ZooKeeperMembership createMembership(
             Member self,
-            MembershipConfig config,
             TimeSource time,
             ScheduledExecutorService thread,
             Executor requestPath,
             Executor responsePath) {
         return new ZooKeeperMembership(
-                new JoinPlanner(self, view.policy().policy(), config, PEER_PROTOCOLS),
+                new JoinPlanner(self, view.policy().policy(), MembershipConfig.DEFAULT, PEER_PROTOCOLS),
                 time,
                 thread,
                 membership ->

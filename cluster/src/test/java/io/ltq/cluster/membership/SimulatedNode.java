@@ -85,15 +85,6 @@ final class SimulatedNode implements TimeSource {
                 : 0;
     }
 
-    /** Returns the permits with which this node serves {@code pod} as its second sender only. */
-    int getSecondPermitCount(int pod) {
-        PermitTable table = protocol.getAuthority().getTable();
-        int shard = SimulatedSender.getShard(pod, table.getView().policy().policy());
-        return table.getSecondTable() == null || killed || pauseCount > 0 || member.equals(table.getOwner(shard))
-                ? 0
-                : protocol.getAuthority().getSecondGrant(shard, getNanos()).permitCount();
-    }
-
     void kill() {
         killed = true;
     }

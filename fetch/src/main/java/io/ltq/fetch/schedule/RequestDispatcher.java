@@ -26,7 +26,6 @@ final class RequestDispatcher {
     private final PodExchange.Handlers handlers;
     private final BackgroundPacer pacer;
     private final LoadShedder shedder;
-    private final Overflow overflow;
 
     RequestDispatcher(
             SchedulerHost host,
@@ -43,7 +42,6 @@ final class RequestDispatcher {
         this.handlers = handlers;
         pacer = new BackgroundPacer(clock);
         shedder = new LoadShedder(clock, outcomes);
-        overflow = new Overflow(outcomes, pacer);
     }
 
     /** Records the demand of {@code waiter}, whether or not it needs a request. */
@@ -139,11 +137,6 @@ final class RequestDispatcher {
         }
         long dueNanos = queue.promoteDueRequests(nowNanos);
         dueNanos = Math.min(dueNanos, sendQueuedRequests(pod, queue, awaitsResponse ? PermitGrant.NONE : grant));
-        int overflowCount =
-                permitCount < SendAuthority.POD_PERMIT_COUNT ? authority.getOverflowPermitCount(pod.shard) : 0;
-        if (overflowCount > 0 && !awaitsResponse && !queue.isEmpty()) {
-            overflow.returnRequests(pod, queue, grant, overflowCount, nowNanos);
-        }
         if (queue.hasIssuerRequests() && permitCount > 0) {
             dueNanos = Math.min(
                     dueNanos, handlers.stragglers().preemptExchange(pod, grant, queue.hasListedIssuerRequests()));
@@ -162,8 +155,7 @@ final class RequestDispatcher {
         if (queue.isEmpty()) {
             pod.queue = null;
         } else {
-            boolean awaitsAuthority =
-                    queue.faultDelayed || permitCount + overflowCount < SendAuthority.POD_PERMIT_COUNT;
+            boolean awaitsAuthority = queue.faultDelayed || permitCount < SendAuthority.POD_PERMIT_COUNT;
             wheel.schedulePod(pod, awaitsAuthority ? Math.min(dueNanos, nowNanos + MAX_TICK_NANOS) : dueNanos);
         }
     }

@@ -3,8 +3,6 @@ package io.ltq.fetch.model;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.FetchCounter;
 import io.ltq.fetch.FetchPolicy;
-import io.ltq.fetch.PermitGrant;
-import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.credential.CredentialRegistry;
 import io.ltq.fetch.pod.DocumentUrl;
@@ -14,34 +12,15 @@ import io.ltq.fetch.schedule.Waiter;
 import io.ltq.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 
 /** The event loops of all nodes. In each tick the owners run in parallel, and then the executors. */
 final class ModelCluster {
     private static final int LOOPS_PER_NODE = 2;
     private static final long CACHE_BYTES = 512L << 20;
 
-    /** The permits of a cluster node's loop. A pod's second sender is on the node after its owner. */
-    private record ModelAuthority(int loopIndex, int loopCount, boolean hasSecondSenders) implements SendAuthority {
-        @Override
-        public PermitGrant getPermitGrant(int shard, long nowNanos) {
-            if (!hasSecondSenders) {
-                return PermitGrant.of(POD_PERMIT_COUNT, 7);
-            }
-            return shard % loopCount == loopIndex ? PermitGrant.of(7, 6) : PermitGrant.of(3, 2);
-        }
-
-        @Override
-        public int getOverflowPermitCount(int shard) {
-            return hasSecondSenders && shard % loopCount == loopIndex ? 3 : 0;
-        }
-    }
-
     final World world;
     final ModelClock clock = new ModelClock();
     final CredentialRegistry credentials = new CredentialRegistry(clock);
-
-    final LongAdder overflowCount = new LongAdder();
 
     private final PodLocator locator;
     private final int hopMillis;
@@ -49,13 +28,7 @@ final class ModelCluster {
     private final List<ModelOwner> owners = new ArrayList<>();
     private final List<EventQueue> executors = new ArrayList<>();
 
-    ModelCluster(
-            World world,
-            int nodeCount,
-            int hopMillis,
-            int backgroundHopMillis,
-            int confirmationMillis,
-            boolean hasSecondSenders) {
+    ModelCluster(World world, int nodeCount, int hopMillis, int backgroundHopMillis, int confirmationMillis) {
         this.world = world;
         this.hopMillis = hopMillis;
         this.backgroundHopMillis = backgroundHopMillis;
@@ -68,9 +41,7 @@ final class ModelCluster {
         for (int node = 0; node < nodeCount; node++) {
             CacheBudget cache = new CacheBudget(CACHE_BYTES, LOOPS_PER_NODE);
             for (int loop = 0; loop < LOOPS_PER_NODE; loop++) {
-                SendAuthority authority =
-                        new ModelAuthority(owners.size(), nodeCount * LOOPS_PER_NODE, hasSecondSenders);
-                owners.add(new ModelOwner(world, locator, authority, cache, clock, confirmationMillis));
+                owners.add(new ModelOwner(world, locator, cache, clock, confirmationMillis));
                 executors.add(new EventQueue(clock));
             }
         }
@@ -91,10 +62,9 @@ final class ModelCluster {
         return isBackground ? backgroundHopMillis : hopMillis;
     }
 
-    void requestDocument(
-            Requester requester, int requestId, long document, FetchPriority priority, boolean isOverflow) {
+    void requestDocument(Requester requester, int requestId, long document, FetchPriority priority) {
         Waiter waiter = new Waiter(requester, requestId, DocumentUrl.parse(world.getUrl(document)), locator, priority);
-        owners.get((waiter.getLocation().shard() + (isOverflow ? LOOPS_PER_NODE : 0)) % owners.size())
+        owners.get(waiter.getLocation().shard() % owners.size())
                 .submitWaiter(
                         waiter, Math.max(ModelClock.TICK_MILLIS, getHopMillis(priority == FetchPriority.BACKGROUND)));
     }

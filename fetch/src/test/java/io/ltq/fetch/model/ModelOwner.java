@@ -2,6 +2,7 @@ package io.ltq.fetch.model;
 
 import io.ltq.fetch.DemandThresholds;
 import io.ltq.fetch.FetchCounters;
+import io.ltq.fetch.PermitGrant;
 import io.ltq.fetch.RunningClock;
 import io.ltq.fetch.SendAuthority;
 import io.ltq.fetch.SharedPauses;
@@ -28,6 +29,10 @@ final class ModelOwner implements SchedulerHost {
     /** Queries take their links from the world, so only the size of a body matters, to the cache. */
     private static final Body BODY = Body.of(new byte[1064]);
 
+    /** That of a cluster node with default settings. */
+    private static final SendAuthority AUTHORITY =
+            (shard, nowNanos) -> PermitGrant.of(SendAuthority.POD_PERMIT_COUNT, 7);
+
     final EventQueue events;
     final FetchCounters counters = new FetchCounters();
 
@@ -38,13 +43,7 @@ final class ModelOwner implements SchedulerHost {
     private final int confirmationMillis;
     private final Response response = new Response();
 
-    ModelOwner(
-            World world,
-            PodLocator locator,
-            SendAuthority authority,
-            CacheBudget cache,
-            ModelClock time,
-            int confirmationMillis) {
+    ModelOwner(World world, PodLocator locator, CacheBudget cache, ModelClock time, int confirmationMillis) {
         this.confirmationMillis = confirmationMillis;
         this.world = world;
         this.locator = locator;
@@ -52,7 +51,7 @@ final class ModelOwner implements SchedulerHost {
         clock = new RunningClock(time);
         scheduler = new PodScheduler(
                 this,
-                authority,
+                AUTHORITY,
                 cache,
                 new SharedPauses(time),
                 new SharedStorageRoots(),

@@ -68,7 +68,7 @@ final class ModelQuery {
                 cluster.credentials.prepareCredential(credential),
                 (requestId, result) ->
                         executor.addEvent(cluster.getHopMillis(requestId < 0), () -> acceptResult(requestId, result)),
-                requestId -> executor.addEvent(cluster.getHopMillis(false), () -> forwardOverflow(requestId)));
+                null);
     }
 
     void startQuery() {
@@ -108,15 +108,7 @@ final class ModelQuery {
         if (requestedDocuments.add(link.document())) {
             int requestId = link.isBackground() ? -requestedDocuments.size() : requestedDocuments.size();
             openLinks.put(requestId, link);
-            cluster.requestDocument(requester, requestId, link.document(), choosePriority(link), false);
-        }
-    }
-
-    private void forwardOverflow(int requestId) {
-        Link link = openLinks.get(requestId);
-        if (link != null) {
-            cluster.overflowCount.increment();
-            cluster.requestDocument(requester, requestId, link.document(), choosePriority(link), true);
+            cluster.requestDocument(requester, requestId, link.document(), choosePriority(link));
         }
     }
 

@@ -49,9 +49,6 @@ public final class WorkloadModel implements Runnable {
     @Option(names = "--confirmation-ms", description = "The time in which a --direct-origin confirms a request.")
     private int confirmationMillis = Integer.MAX_VALUE;
 
-    @Option(names = "--second-senders", description = "Divides each pod's permits between two nodes.")
-    private boolean hasSecondSenders;
-
     @Option(names = "--query", description = "The only query shape to send.")
     private QueryShape shape;
 
@@ -80,12 +77,7 @@ public final class WorkloadModel implements Runnable {
                 new WorldSettings(WorldSettings.DEFAULT_SEED, rate * PODS_PER_RATE, variants, 0),
                 OriginLayout.ofPortRange(false, List.of("pods.test"), 1, 1));
         cluster = new ModelCluster(
-                world,
-                (int) Math.ceil(rate * NODES_PER_RATE),
-                hopMillis,
-                backgroundHopMillis,
-                confirmationMillis,
-                hasSecondSenders);
+                world, (int) Math.ceil(rate * NODES_PER_RATE), hopMillis, backgroundHopMillis, confirmationMillis);
         workload = new Workload(world);
         random = new SplittableRandom(loadSeed);
 
@@ -97,11 +89,6 @@ public final class WorkloadModel implements Runnable {
             runLoad(1, false);
         }
         printScores(requestCount);
-        if (hasSecondSenders) {
-            System.out.printf(
-                    "%.2f%% of the requests overflowed%n",
-                    100.0 * cluster.overflowCount.sum() / cluster.getCount(FetchCounter.REQUESTS_SENT));
-        }
     }
 
     /** Returns the number of queries that arrived. */

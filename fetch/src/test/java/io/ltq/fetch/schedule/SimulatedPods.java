@@ -101,7 +101,6 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     int permitCount = 10;
     int maxInTransitCount;
     int requestRate = SendAuthority.POD_PERMIT_COUNT;
-    int overflowPermitCount;
     boolean ownedElsewhere;
     boolean isDirect;
     long refusesConnectionsUntilMs;
@@ -131,11 +130,6 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
             @Override
             public PermitGrant getPermitGrant(int shard, long nowNanos) {
                 return PermitGrant.of(permitCount, maxInTransitCount);
-            }
-
-            @Override
-            public int getOverflowPermitCount(int shard) {
-                return overflowPermitCount;
             }
 
             @Override

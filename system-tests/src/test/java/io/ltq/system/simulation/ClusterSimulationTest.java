@@ -40,24 +40,6 @@ class ClusterSimulationTest {
     }
 
     @Test
-    void keepsPromisesWithSecondSenders() {
-        runSeeds(
-                Long.getLong("ltq.firstSeed", 0),
-                Long.getLong("ltq.seedCount", 4),
-                Set.of(Feature.SECOND_SENDERS),
-                FaultInjector::injectFault);
-    }
-
-    @Test
-    void keepsPromisesWithSecondSendersAtPausedServer() {
-        runSeeds(
-                Long.getLong("ltq.firstSeed", 0),
-                Long.getLong("ltq.seedCount", 2),
-                Set.of(Feature.SECOND_SENDERS),
-                FaultInjector::injectOwnerChangeAtPausedServer);
-    }
-
-    @Test
     void keepsPromisesWhenPodsOfPausedServerChangeOwner() {
         runSeeds(
                 Long.getLong("ltq.firstSeed", 0),

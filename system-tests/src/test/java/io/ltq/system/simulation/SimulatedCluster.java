@@ -23,8 +23,7 @@ import java.util.stream.IntStream;
 final class SimulatedCluster {
     /** What a node does not use by default. */
     enum Feature {
-        DIRECT_ORIGINS,
-        SECOND_SENDERS
+        DIRECT_ORIGINS
     }
 
     final Simulation simulation;

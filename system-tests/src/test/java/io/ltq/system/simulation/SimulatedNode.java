@@ -4,7 +4,6 @@ import io.ltq.api.QueryRequest;
 import io.ltq.cluster.ClusterTimes;
 import io.ltq.cluster.Member;
 import io.ltq.cluster.log.LogStoreConfig;
-import io.ltq.cluster.membership.MembershipConfig;
 import io.ltq.cluster.membership.ZooKeeperMembership;
 import io.ltq.engine.execution.EngineConfig;
 import io.ltq.engine.execution.QueryHandle;
@@ -76,9 +75,6 @@ final class SimulatedNode {
 
         membership = cluster.coordinator.createMembership(
                 member,
-                cluster.features.contains(Feature.SECOND_SENDERS)
-                        ? MembershipConfig.DEFAULT.withSecondSenders()
-                        : MembershipConfig.DEFAULT,
                 process,
                 process.createThread(),
                 request -> cluster.network.sendPacket(host, cluster.coordinatorHost, request),

@@ -123,11 +123,7 @@ public final class FormerOwners {
             if (layout.podPatternsVersion() != podPatternsVersion) {
                 // Any member may have owned this shard's URLs, and its limiter counted them for other pods.
                 layout.registrations()
-                        .forEach(holder -> addRequests(
-                                requests,
-                                past,
-                                holder,
-                                past.allocator().getPool().getGrant(holder).maxInTransitCount()));
+                        .forEach(holder -> addRequests(requests, past, holder, holder.maxInTransitCount()));
             } else if (allocation != null && !allocation.owner().member().equals(self)) {
                 Registration owner = allocation.owner();
                 addRequests(requests, past, owner, allocation.grant().maxInTransitCount());

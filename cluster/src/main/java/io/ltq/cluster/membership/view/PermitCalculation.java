@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes how many permits of one pool one member may use for one shard at one time. Single use.
+ * Computes how many permits one member may use for one shard at one time. Single use.
  *
  * <p>Under a layout, the member may use what the others leave: for each of them, its allocation under that layout or
  * the unreleased part of one under an earlier layout, whichever is larger. It keeps these permits for as long as every
@@ -28,7 +28,6 @@ final class PermitCalculation {
     record Result(PermitGrant grant, long validUntilNanos) {}
 
     private final ReleaseTimes releaseTimes;
-    private final int poolSize;
     private final int selfId;
     private final long nowNanos;
 
@@ -37,8 +36,7 @@ final class PermitCalculation {
 
     private long validForNanos = Long.MAX_VALUE / 2;
 
-    PermitCalculation(ReleaseTimes releaseTimes, PermitPool pool, int selfId, long nowNanos) {
-        this.poolSize = pool.getPermitCount();
+    PermitCalculation(ReleaseTimes releaseTimes, int selfId, long nowNanos) {
         this.releaseTimes = releaseTimes;
         this.selfId = selfId;
         this.nowNanos = nowNanos;
@@ -92,7 +90,8 @@ final class PermitCalculation {
     private boolean visitLayoutWithOtherPatterns(Layout layout) {
         boolean unreleased = false;
         for (Registration holder : layout.registrations()) {
-            unreleased |= addRetiredUse(-holder.id(), poolSize, poolSize, releaseTimes.findRelease(layout, holder));
+            unreleased |= addRetiredUse(
+                    -holder.id(), POD_PERMIT_COUNT, POD_PERMIT_COUNT, releaseTimes.findRelease(layout, holder));
         }
         return unreleased;
     }
@@ -127,6 +126,6 @@ final class PermitCalculation {
                 holdbackCount += entry.getValue() == HOLDBACK_ONLY ? 1 : 0;
             }
         }
-        return poolSize - usedCount - Math.min(holdbackCount, MAX_HOLDBACK_COUNT);
+        return POD_PERMIT_COUNT - usedCount - Math.min(holdbackCount, MAX_HOLDBACK_COUNT);
     }
 }

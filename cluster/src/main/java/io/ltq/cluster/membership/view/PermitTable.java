@@ -24,8 +24,6 @@ public final class PermitTable {
     public static final Duration MAX_HOLDBACK_DURATION = Duration.ofMinutes(15);
 
     private final ClusterView view;
-    private final PermitPool pool;
-    private final @Nullable PermitTable secondTable;
     private final @Nullable Registration self;
     private final ReleaseTimes releaseTimes;
     private final FormerOwners formerOwners;
@@ -46,23 +44,7 @@ public final class PermitTable {
     private final ShardCache<Result> permits = new ShardCache<>();
 
     /** {@code previous} is this node's last table of the same cluster; {@code nowNanos} is after it read the view. */
-    public PermitTable(
-            ClusterView view,
-            Member self,
-            PermitPool pool,
-            @Nullable PermitTable previous,
-            long leaseNanos,
-            long nowNanos) {
-        this.pool = pool;
-        this.secondTable = pool == PermitPool.FIRST
-                ? new PermitTable(
-                        view,
-                        self,
-                        PermitPool.SECOND,
-                        previous == null ? null : previous.secondTable,
-                        leaseNanos,
-                        nowNanos)
-                : null;
+    public PermitTable(ClusterView view, Member self, @Nullable PermitTable previous, long leaseNanos, long nowNanos) {
         this.view = view;
         this.self = view.findRegistration(self);
         this.exclusive = view.retiredLayouts().isEmpty()
@@ -78,8 +60,8 @@ public final class PermitTable {
         }
         this.allocators = Stream.concat(
                         view.retiredLayouts().stream().map(RetiredLayout::layout), Stream.of(view.layout()))
-                .map(layout -> allocatorsByVersion.computeIfAbsent(
-                        layout.version(), version -> new ShardAllocator(layout, pool)))
+                .map(layout ->
+                        allocatorsByVersion.computeIfAbsent(layout.version(), version -> new ShardAllocator(layout)))
                 .toList();
         this.currentAllocator = allocators.get(allocators.size() - 1);
         this.formerOwners = new FormerOwners(
@@ -110,29 +92,16 @@ public final class PermitTable {
             return PermitGrant.NONE;
         }
         if (exclusive) {
-            return isOwnShard(shard, self) ? pool.getGrant(self) : PermitGrant.NONE;
+            return isOwnShard(shard, self)
+                    ? PermitGrant.of(POD_PERMIT_COUNT, self.maxInTransitCount())
+                    : PermitGrant.NONE;
         }
         Result result = permits.findValue(shard);
         if (result == null || nowNanos - result.validUntilNanos() >= 0) {
-            result = new PermitCalculation(releaseTimes, pool, self.id(), nowNanos).computePermits(allocators, shard);
+            result = new PermitCalculation(releaseTimes, self.id(), nowNanos).computePermits(allocators, shard);
             permits.putValue(shard, result);
         }
         return result.grant();
-    }
-
-    /** Returns the table of {@link PermitPool#SECOND}, whose owners are the second senders, if this is that of the first pool. */
-    public @Nullable PermitTable getSecondTable() {
-        return secondTable;
-    }
-
-    /**
-     * Implements {@link io.ltq.fetch.SendAuthority#countFormerRequests}. If a pool of this node has such requests, the permits
-     * outside that pool count as taken too.
-     */
-    public int countFormerRequests(int shard, long sinceNanos) {
-        return secondTable == null
-                ? formerOwners.countRequests(shard, sinceNanos)
-                : Math.max(countTakenPermits(shard, sinceNanos), secondTable.countTakenPermits(shard, sinceNanos));
     }
 
     public FormerOwners getFormerOwners() {
@@ -153,11 +122,6 @@ public final class PermitTable {
             Release release = releaseTimes.findRelease(layout, registration);
             return release == null || release.isComplete(nowNanos) ? null : sender;
         });
-    }
-
-    private int countTakenPermits(int shard, long sinceNanos) {
-        int count = isOwnShard(shard) ? formerOwners.countRequests(shard, sinceNanos) : 0;
-        return count == 0 ? 0 : count + POD_PERMIT_COUNT - pool.getPermitCount();
     }
 
     private boolean isOwnShard(int shard, Registration ownRegistration) {

@@ -1,16 +1,17 @@
 package io.ltq.cluster.membership.view;
 
+import static io.ltq.fetch.SendAuthority.POD_PERMIT_COUNT;
+
 import io.ltq.fetch.PermitGrant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates one pool of each shard's permits under one layout. Thread-safe.
+ * Allocates each shard's permits under one layout. Thread-safe.
  *
  * <p>A handover has two stages, in both of which requests go to the present owner. In the first, it keeps all permits but has
  * few requests in transit, until its earlier ones have arrived. In the second, which lasts about a second, half of the
- * permits pass to the future owner. See journal/permit-handover.md. The second pool changes its holder without these
- * stages, since the owner serves the pod meanwhile.
+ * permits pass to the future owner. See journal/permit-handover.md.
  */
 final class ShardAllocator {
     /** Enough to use all permits at a pod that responds in 0.4 s. The next owner waits for the arrival bound for this many. */
@@ -24,13 +25,11 @@ final class ShardAllocator {
     }
 
     private final Layout layout;
-    private final PermitPool pool;
     private final OwnerSelector presentOwners;
     private final OwnerSelector futureOwners;
 
-    ShardAllocator(Layout layout, PermitPool pool) {
+    ShardAllocator(Layout layout) {
         this.layout = layout;
-        this.pool = pool;
         List<Registration> future = selectOwners(MemberState.JOINING, layout.registrations());
         List<Registration> present = selectOwners(MemberState.LEAVING, future);
         futureOwners = new OwnerSelector(future, layout.futureShards());
@@ -43,30 +42,24 @@ final class ShardAllocator {
         return layout;
     }
 
-    PermitPool getPool() {
-        return pool;
-    }
-
     /** Returns the member to which the requests for {@code shard} go, or null if the layout has no member. */
     @Nullable
     Registration findOwner(int shard) {
-        return pool == PermitPool.SECOND ? presentOwners.findSecondSender(shard) : presentOwners.findOwner(shard);
+        return presentOwners.findOwner(shard);
     }
 
     /** Returns null if the layout has no member. */
     @Nullable
     Allocation allocateShard(int shard) {
-        Registration owner = findOwner(shard);
-        Registration futureOwner = pool == PermitPool.SECOND ? owner : futureOwners.findOwner(shard);
+        Registration owner = presentOwners.findOwner(shard);
+        Registration futureOwner = futureOwners.findOwner(shard);
         if (owner == null || futureOwner == null) {
             return null;
         }
         boolean isMoving = owner.id() != futureOwner.id();
         List<Registration> holders = isMoving && layout.permitsSplit() ? List.of(owner, futureOwner) : List.of(owner);
-        int maxInTransitCount =
-                isMoving ? HANDOVER_IN_TRANSIT_COUNT : pool.getGrant(owner).maxInTransitCount();
-        return new Allocation(
-                owner, holders, PermitGrant.of(pool.getPermitCount() / holders.size(), maxInTransitCount));
+        int maxInTransitCount = isMoving ? HANDOVER_IN_TRANSIT_COUNT : owner.maxInTransitCount();
+        return new Allocation(owner, holders, PermitGrant.of(POD_PERMIT_COUNT / holders.size(), maxInTransitCount));
     }
 
     private List<Registration> selectOwners(MemberState transitionalState, List<Registration> fallback) {

@@ -75,11 +75,6 @@ public final class PeerConnection extends ByteToMessageDecoder {
         return Math.max(getStallNanos(), roundTripNanos < FetchTimes.TRANSIT_NANOS ? 0 : roundTripNanos);
     }
 
-    /** Returns whether the peer has missed a heartbeat. */
-    public boolean isSilent() {
-        return getStallNanos() > 0;
-    }
-
     /** Returns for how long a message that the peer created at {@code peerNanos} has waited. Call it on the event loop. */
     public long getAgeNanos(long peerNanos) {
         return pathDelay.getAgeNanos(peerNanos, context.time().getNanos());

@@ -23,7 +23,7 @@ class FormerOwnersTest {
     private static final int OTHER_ID = 2;
 
     private final ClusterView view = createView();
-    private final PermitTable table = new PermitTable(view, SELF, PermitPool.WHOLE, null, LEASE_NANOS, 0);
+    private final PermitTable table = new PermitTable(view, SELF, null, LEASE_NANOS, 0);
     private final int ownShard = findShard(SELF);
     private final int inheritedShard = findShard(OTHER);
 
@@ -69,7 +69,7 @@ class FormerOwnersTest {
     }
 
     private static PermitTable createTable(ClusterView next, PermitTable previous, long nowNanos) {
-        return new PermitTable(next, SELF, PermitPool.WHOLE, previous, LEASE_NANOS, nowNanos);
+        return new PermitTable(next, SELF, previous, LEASE_NANOS, nowNanos);
     }
 
     private static ClusterView createView() {
