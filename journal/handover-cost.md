@@ -33,7 +33,7 @@ With [five real nodes](lease-lapses.md#what-a-lapse-costs), one was drained. In 
 | Before | 88 | 1,760 | 5,251 |
 | After | 83 | 1,318 | 5,119 |
 
-Without a move or a stop, none of 162 sessions was extended, nor any of 161 while one node was stopped for 300 ms every 5 s.
+Before these changes and without a move or a stop, none of 162 sessions was extended, nor any of 161 while one node was stopped for 300 ms every 5 s.
 
 ## What remains
 A visit of over five documents waits a second while the permits are split, and a homepage has one at almost any moved share. At a stalled pod, the new owner's wait for the first timeouts counts too, although the query would have waited as long.

@@ -46,7 +46,7 @@ renewed quickly again, and took its pods back within 24 s. One did so seven time
 | Stay out for a minute per earlier handover in the last ten | Chosen. The first return is still immediate, for a network delay that has ended |
 
 Waiting nodes count toward the fifth of the members that may be out. In `SlowNetworkTest`, a member that is slow only while it owns pods drains three times in three minutes.
-This was not seen on real processes, where a signal stops a renewal only if one is in progress.
+The cycle was not reproduced with real processes: a node that shared one core with a busy loop for 70 s neither drained nor lost its lease.
 
 ## Making lapses rare
 | Option | Verdict |
@@ -61,7 +61,7 @@ On hosts that took 0.41 cores from the mean node, one lease of 60 lapsed in 210 
 When a zone with the leader was cut off from 60 nodes, all leases lapsed. The followers gave up on the leader after 1.1 s, but had a new one only after 3.1 s, and the zone was removed after 4.4 s.
 
 A thread dump showed a follower in `SSLSocket.close`, which reads from the silent leader for one more timeout of 1 s. Followers now close that socket on another thread, by ZooKeeper's `learner.closeSocketAsync`.
-Tests had missed it because a killed leader's kernel resets the connection, and most run without TLS.
+A killed leader does not show this, because its kernel closes the connection. The remaining second on those machines was not examined.
 
 With three coordinator processes over TLS and no clients, the leader was stopped four times. Seconds until both others served again:
 

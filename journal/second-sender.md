@@ -83,7 +83,7 @@ but the model at 20 a second does: the end's p99 ratio rises from 1.51 to 1.80, 
 
 A switch was not worth keeping either. It was a constant that no operator could set, nodes that disagreed on it would break the pod limit, and it had the gaps below. Its branches lay on the path of every request.
 
-No tuning of standby permits reaches 3 s. The slowest queries had a request to a stalled pod that was 2-3 s old at the fault, and it is sent again 1.5 s later. Lending permits, described at the end, remains the design to build.
+No tuning of standby permits reaches 3 s. The slowest queries were 3-5 s old at the fault. That fits a request to a stalled pod that had nearly timed out, and that is sent again 1.5 s later. Lending permits, described at the end, remains the design to build.
 
 ## What remained
 1. **The end.** Resumed queries lost up to 6.4 s after either fault, and queries that arrived after a pause up to 4.3 s. The causes were not traced. The guess for the later ones is the paused node's return: a handover leaves an owner three
