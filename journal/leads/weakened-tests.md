@@ -16,7 +16,7 @@ An independent review, run by a model, compared each with the code at 9a765811. 
 | `AdmissionPolicyTest.refusesComputationWhileRunningQueriesExceedTheirEstimates` | The case of 50 ms is back, and passes |
 | `BodyBacklogTest.fetchesAllBodiesFromServerThatLimitsStreamResets` | Fewer than 4,096 requests for 2,048 documents. Five runs, two of them on one shared core, made 2,367 to 2,547 |
 | `TurtleFuzzTest.agreesWithJenaOnValidDocuments` | 3,000 seeds, which pass |
-| `FailingProviderTest.skipsPodsOfSilentServerUntilItReacts` | The first query that starts after 5.5 s of silence is skipped, where 0bfd160c accepted any within 30 s. Both protocols remain. That commit's order of responses is the harder one |
+| `FailingProviderTest.skipsPodsOfSilentServerUntilItReacts` | The first query that starts after 5.5 s of silence is skipped, where 0bfd160c accepted any within 30 s. Its timeout is 3 s again: with 1 s, one event loop had not detected the silence in one of three runs. HTTP/1.1, which the old form lacked, gets 3 s more, since its silence counts from the first timeout. That commit's order of responses is the harder one |
 | `DirectOriginTest.countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin` | The exact count instead of `>= 11`: 20 at a direct origin, which 4af6c9f5 made free its ten permits together, and otherwise 11. The server's handler slows the clock, so no poll races with it |
 | `SettledEventTest.waitsForChangedDocument` | 1,510 to 1,600 ms again. The 2,510 came from the simulated web, which did not join the second request as an owner does. It sets `settleMs` to 50, since the other requests now start 1 s later |
 | `RefreshTest.readsChangedDocumentInAnySpellingWithoutPrevious` | The exact list instead of `endsWith`. It has one more entry than before 8aa2276e: a changed URL is requested at once, in its own spelling |

@@ -61,12 +61,13 @@ class FailingProviderTest extends LoopbackFixture {
                     call.sendTurtle();
                 })
                 .getOrigin();
-        fetchTimeoutMs = 1000;
+        fetchTimeoutMs = 3000;
         fetchDocuments(createPodUrls(healthyOrigin, 1), null);
         timer.scheduleAtFixedRate(() -> startQuery(createPodUrls(healthyOrigin, 10), null), 0, 100, MILLISECONDS);
 
         try {
-            long startNanos = System.nanoTime();
+            // The kernel accepts a plain HTTP/1.1 request, so that silence counts only from the first timeout.
+            long startNanos = System.nanoTime() + MILLISECONDS.toNanos(protocol == Protocol.HTTP_1 ? 3000 : 0);
             while (System.nanoTime() - startNanos < MAX_DETECTION_NANOS) {
                 fetchDocuments(createPodUrls(silentOrigin, 20), null);
             }
