@@ -9,6 +9,7 @@ import io.ltq.simulator.auth.OpenIdProvider.TokenResponse;
 import io.ltq.simulator.content.PodContent;
 import io.ltq.simulator.content.PodHealth;
 import io.ltq.simulator.http.PodServer;
+import io.ltq.simulator.http.Slowdown;
 import io.ltq.simulator.record.Arrival;
 import io.ltq.simulator.world.World;
 import java.io.IOException;
@@ -68,6 +69,7 @@ final class ControlHandler implements HttpHandler {
                 sendJson(exchange, 200, requireWorld().getAddedPosts().listPosts());
             case "POST /posts" -> addPost(exchange);
             case "PUT /health" -> overrideHealth(exchange);
+            case "PUT /slowdown" -> setSlowdown(exchange);
             default -> sendError(exchange, 404, "not_found", "no endpoint " + route);
         }
     }
@@ -117,6 +119,12 @@ final class ControlHandler implements HttpHandler {
         }
         server.setPodHealth(override.pod(), override.health());
         sendJson(exchange, 200, override);
+    }
+
+    private void setSlowdown(HttpExchange exchange) throws IOException {
+        Slowdown slowdown = readJson(exchange, Slowdown.class);
+        server.setSlowdown(slowdown);
+        sendJson(exchange, 200, slowdown);
     }
 
     private static void sendTime(HttpExchange exchange) throws IOException {

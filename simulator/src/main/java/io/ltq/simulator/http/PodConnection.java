@@ -28,6 +28,7 @@ abstract class PodConnection extends ChannelInboundHandlerAdapter {
 
     private final PodEventLoop loop;
     private final int originIndex;
+    private final @Nullable Throttle throttle;
     private @Nullable ByteBuf output;
     private int lastOutputBytes;
 
@@ -36,6 +37,7 @@ abstract class PodConnection extends ChannelInboundHandlerAdapter {
         this.loop = loop;
         this.headerBlock = loop.headerBlock;
         this.originIndex = originIndex;
+        throttle = channel.attr(Throttle.KEY).get();
     }
 
     abstract boolean isHttp2();
@@ -71,6 +73,9 @@ abstract class PodConnection extends ChannelInboundHandlerAdapter {
     /** Passes the contents of {@link #request} to the event loop. */
     protected final void dispatchRequest(int streamId, long arrivalMicros) {
         loop.acceptRequest(this, streamId, request, arrivalMicros);
+        if (throttle != null) {
+            throttle.spendServiceTime();
+        }
     }
 
     protected final ByteBuf getOutput() {

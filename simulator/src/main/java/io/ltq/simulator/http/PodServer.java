@@ -37,6 +37,7 @@ public final class PodServer implements AutoCloseable {
     private final Map<EventLoop, PodEventLoop> loops = new ConcurrentHashMap<>();
     private final Map<Integer, PodHealth> healthOverrides = new ConcurrentHashMap<>();
     private LoadMeter loadMeter = new LoadMeter();
+    private volatile @Nullable Throttle throttle;
 
     public PodServer(ServerSettings settings, BindAddress bindAddress, int originCount) {
         this.settings = settings;
@@ -59,7 +60,15 @@ public final class PodServer implements AutoCloseable {
         for (Map.Entry<Integer, OriginListener> entry : listenersByOrigin.entrySet()) {
             int originIndex = entry.getKey();
             PodEventLoop loop = getOrStartLoop(entry.getValue().getEventLoop(), content, tokens);
-            entry.getValue().startAccepting(channel -> initializeConnection(channel, sslContext, loop, originIndex));
+            Throttle originThrottle =
+                    originIndex == 0 ? new Throttle(entry.getValue().getEventLoop()) : null;
+            throttle = originThrottle == null ? throttle : originThrottle;
+            entry.getValue().startAccepting(channel -> {
+                if (originThrottle != null) {
+                    originThrottle.addChannel(channel);
+                }
+                initializeConnection(channel, sslContext, loop, originIndex);
+            });
         }
     }
 
@@ -70,6 +79,14 @@ public final class PodServer implements AutoCloseable {
         } else {
             healthOverrides.put(pod, health);
         }
+    }
+
+    public void setSlowdown(Slowdown slowdown) {
+        Throttle current = throttle;
+        if (current == null) {
+            throw new IllegalArgumentException("this simulator process does not serve the first origin");
+        }
+        current.setSlowdown(slowdown);
     }
 
     /** Returns the figures since the last reset, and atomically resets them if {@code resetsCounters} is set. */
