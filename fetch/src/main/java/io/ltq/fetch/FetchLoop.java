@@ -11,6 +11,8 @@ import io.ltq.fetch.cache.CacheBudget;
 import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.Exchange;
 import io.ltq.fetch.http.PodHttpClient;
+import io.ltq.fetch.http.SendQuota;
+import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocator;
 import io.ltq.fetch.schedule.PodScheduler;
 import io.ltq.fetch.schedule.Requester;
@@ -22,6 +24,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a scheduler and an HTTP client on one event loop, and decides when to write. See journal/owner-cost.md.
@@ -183,6 +186,11 @@ final class FetchLoop implements SchedulerHost {
     @Override
     public void sendExchange(Exchange exchange) {
         client.submitExchange(exchange);
+    }
+
+    @Override
+    public @Nullable SendQuota findQuota(OriginRules rules) {
+        return client.findQuota(rules);
     }
 
     @Override

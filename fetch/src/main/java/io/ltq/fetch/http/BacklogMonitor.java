@@ -98,7 +98,8 @@ final class BacklogMonitor {
     private boolean hasSustainedBacklog(OriginPool pool, long nowNanos) {
         long durationNanos = pool.getWaitingCount() == 0 ? 0 : nowNanos - pool.backlogStartNanos;
         // Without keep-alive, even the queue for a healthy server is never empty, but each wait is short.
-        boolean isLimitedByServer = durationNanos >= SILENCE_NANOS && pool.longestWaitNanos >= LATE_NANOS;
+        boolean isLimitedByServer = (durationNanos >= SILENCE_NANOS && pool.longestWaitNanos >= LATE_NANOS)
+                || pool.quota.getLateDurationNanos(nowNanos) >= SILENCE_NANOS;
         return pool.evidence.acceptQueue.hadBacklogWithin(LATE_NANOS, nowNanos)
                 || isLimitedByServer
                 || (durationNanos >= LATE_NANOS && client.isNearLimit());

@@ -40,9 +40,6 @@ abstract class ConnectionEvidence extends Evidence {
         return 1;
     }
 
-    /** Dispatches the connection's pool again once {@link #getSendWindow} is positive. */
-    void awaitSendWindow() {}
-
     /** Returns when the server's host acknowledged packets again after it had stopped; -1 if that has not happened. */
     long getPathRecoveryNanos() {
         return -1;

@@ -140,6 +140,13 @@ final class ConnectionSharing {
         }
     }
 
+    /** Returns the shared server to which the host of {@code rules} was last routed, if any. */
+    @Nullable
+    SharedServer findServer(OriginRules rules) {
+        HostRoute route = rules.provider() == null ? null : routes.get(rules);
+        return route == null || route.server == null || !route.server.isSharing() ? null : route.server;
+    }
+
     /** Tests whether the server of {@code channel}, a new HTTP/2 connection to the host of {@code rules}, can be shared. */
     void offerConnection(OriginRules rules, Channel channel) {
         String provider = rules.provider();

@@ -45,9 +45,7 @@ final class ExchangeQueue {
         while (exchanges.size() < windowSize && !backgroundExchanges.isEmpty()) {
             exchanges.addLast(backgroundExchanges.removeFirst());
         }
-        if (exchanges.isEmpty()) {
-            connection.getEvidence().awaitSendWindow();
-        } else {
+        if (!exchanges.isEmpty()) {
             connection.sendRequests(exchanges);
         }
     }

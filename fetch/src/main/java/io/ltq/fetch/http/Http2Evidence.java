@@ -16,12 +16,6 @@ import java.util.List;
 final class Http2Evidence extends ConnectionEvidence {
     private static final long MAX_PROMPT_CONFIRMATION_NANOS = TRANSIT_NANOS / 2;
 
-    /**
-     * Unconfirmed requests are in the buffers of the path, where no later request can pass them. This many let a connection carry
-     * 40,000 requests a second if a confirmation takes 200 ms. See journal/first-result-tail.md.
-     */
-    private static final int MAX_UNCONFIRMED_BACKGROUND_COUNT = 8192;
-
     /** Bounds the background requests that precede later foreground ones if a write is blocked. */
     private static final int MAX_SEND_WINDOW = 512;
 
@@ -31,6 +25,9 @@ final class Http2Evidence extends ConnectionEvidence {
     private final Prefetcher prefetcher = new Prefetcher();
     /** In the order of writing. A cancelled request stays here, because it may still arrive. */
     private final ArrayDeque<Transfer> unconfirmed = new ArrayDeque<>(4);
+
+    /** Written by {@link PoolQuota}. */
+    boolean isListedInQuota;
 
     private long pingSentNanos;
     private int lastStreamIdBeforePing;
@@ -43,7 +40,6 @@ final class Http2Evidence extends ConnectionEvidence {
     private int acknowledgedStreamId;
 
     private long lastConfirmationDelayNanos = Long.MAX_VALUE;
-    private boolean isSendWindowAwaited;
     private boolean hasAnswered;
 
     Http2Evidence(Connection connection, boolean direct, Runnable pingWriter) {
@@ -56,6 +52,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     void recordRequest(Transfer transfer) {
         unconfirmed.add(transfer);
+        connection.pool.quota.recordRequest(this);
     }
 
     /** Loads the requests that a frame on {@code lastStreamId} confirms. {@code batch} is empty before and after the call. */
@@ -149,6 +146,7 @@ final class Http2Evidence extends ConnectionEvidence {
 
     /** Bounds the arrival of the remaining requests, once their connection is closed and their transfers have ended. */
     void boundArrivals() {
+        connection.pool.quota.removeConnection(this, unconfirmed.size());
         unconfirmed.forEach(Transfer::boundArrivalIfEnded);
         unconfirmed.clear();
         stallCheck.cancelProbe();
@@ -156,13 +154,14 @@ final class Http2Evidence extends ConnectionEvidence {
 
     @Override
     int getSendWindow() {
-        return Math.min(MAX_SEND_WINDOW, MAX_UNCONFIRMED_BACKGROUND_COUNT - unconfirmed.size());
+        return Math.min(MAX_SEND_WINDOW, connection.pool.quota.getWritableCount());
     }
 
-    @Override
-    void awaitSendWindow() {
-        isSendWindowAwaited = true;
-        sendPing(connection.client.clock.getNanos());
+    /** Sends a PING for the unconfirmed requests, if any. */
+    void seekConfirmations() {
+        if (!unconfirmed.isEmpty() && !connection.isClosed()) {
+            sendPing(connection.client.clock.getNanos());
+        }
     }
 
     @Override
@@ -250,14 +249,12 @@ final class Http2Evidence extends ConnectionEvidence {
         while (!unconfirmed.isEmpty() && unconfirmed.getFirst().streamId <= lastStreamId) {
             Transfer transfer = unconfirmed.remove();
             lastConfirmationDelayNanos = nowNanos - transfer.sentNanos;
+            connection.pool.quota.recordConfirmation(transfer.sentNanos, nowNanos);
             if (direct) {
                 transfer.boundArrival(0);
             }
             transfer.confirmArrival(nowNanos);
         }
-        if (isSendWindowAwaited) {
-            isSendWindowAwaited = false;
-            connection.pool.requestDispatch();
-        }
+        connection.pool.requestDispatch();
     }
 }

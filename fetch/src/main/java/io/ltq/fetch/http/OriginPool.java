@@ -26,6 +26,7 @@ final class OriginPool {
     final byte[] http1CommonHead;
     final OriginEvidence evidence;
     final ExchangeQueue queue = new ExchangeQueue();
+    final PoolQuota quota = new PoolQuota(this);
     final ConnectionOpener opener;
     final AcceptProbe acceptProbe;
     final IdleConnectionKeeper idleKeeper = new IdleConnectionKeeper(this);
@@ -161,6 +162,7 @@ final class OriginPool {
                 break;
             }
         }
+        quota.seekConfirmationsIfFull();
         int shortfall = available.isEmpty() ? queue.getAnyConnectionCount() : 0;
         int neededCount = shortfall + queue.getNewConnectionCount();
         boolean opened = opener.openConnections(multiplexed ? limits.countConnections(neededCount) : neededCount);

@@ -125,6 +125,13 @@ public final class PodHttpClient implements AutoCloseable {
         sharing.routeExchange(exchange);
     }
 
+    /** Returns the quota of the pool that would take an exchange for the host of {@code rules}, if that pool exists. */
+    public @Nullable SendQuota findQuota(OriginRules rules) {
+        SharedServer server = sharing.findServer(rules);
+        OriginPool pool = server == null ? pools.get(rules) : poolsByServer.get(server);
+        return pool == null ? null : pool.quota;
+    }
+
     /** Sends {@code exchange} over the connections of {@code server}, or if that is null over those of its own host. */
     void submitToServer(Exchange exchange, @Nullable SharedServer server) {
         if (!silentServers.tryHoldExchange(exchange, server)) {

@@ -23,6 +23,9 @@ final class Pod {
     @Nullable
     FairQueue fairQueue;
 
+    /** Written by {@link ServerBacklog}; present while a background request waits for the pod's server. */
+    ServerBacklog.@Nullable Entry backlogEntry;
+
     /** Written by {@link PauseKeeper}; present while the pod refuses requests. */
     @Nullable
     PodPauses pauses;

@@ -3,7 +3,6 @@ package io.ltq.fetch.schedule;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
-import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.SendAuthority;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -132,9 +131,10 @@ final class PodQueue {
         return pod.foregroundCount + backgroundCount;
     }
 
-    boolean isNextPrefetch() {
-        PodRequest next = hasForegroundRequests() ? null : peekBackground();
-        return next != null && next.priority == FetchPriority.PREFETCH;
+    /** Returns the request whose turn it is, if that is a background request. */
+    @Nullable
+    PodRequest findNextBackgroundRequest() {
+        return hasForegroundRequests() ? null : peekBackground();
     }
 
     boolean isNextPaced() {

@@ -141,6 +141,7 @@ public final class PodScheduler {
                 duePods.clear();
             }
         }
+        dispatcher.releaseBacklogs();
         renewals.releaseWaiters();
         demand.advanceTime(clock.getNanos());
         refresher.refreshDueDocuments();

@@ -1,6 +1,7 @@
 package io.ltq.fetch.schedule;
 
 import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
+import static io.ltq.fetch.FetchTimes.QUEUE_REVIEW_NANOS;
 import static java.util.Objects.requireNonNull;
 
 import io.ltq.engine.spi.FetchPriority;
@@ -18,6 +19,9 @@ final class RequestDispatcher {
 
     private static final int HALF_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
 
+    /** How often a pod that waits for its server is examined, for closed sessions, a change of owner and overdue waiters. */
+    private static final long BACKLOG_REVIEW_NANOS = 2 * QUEUE_REVIEW_NANOS;
+
     private final SchedulerHost host;
     private final SendAuthority authority;
     private final RunningClock clock;
@@ -26,6 +30,7 @@ final class RequestDispatcher {
     private final PodExchange.Handlers handlers;
     private final BackgroundPacer pacer;
     private final LoadShedder shedder;
+    private final ServerBacklogs backlogs;
 
     RequestDispatcher(
             SchedulerHost host,
@@ -42,6 +47,7 @@ final class RequestDispatcher {
         this.handlers = handlers;
         pacer = new BackgroundPacer(clock);
         shedder = new LoadShedder(clock, outcomes);
+        backlogs = new ServerBacklogs(host, clock);
     }
 
     /** Records the demand of {@code waiter}, whether or not it needs a request. */
@@ -54,10 +60,12 @@ final class RequestDispatcher {
         Pod pod = request.pod;
         long nowNanos = clock.getNanos();
         long promotionNanos = pacer.getPromotionNanos(waiter);
-        boolean isBackground = promotionNanos > nowNanos;
+        boolean awaitsServer = waiter.isBackground() && backlogs.findBacklog(pod) != null;
+        boolean isBackground = promotionNanos > nowNanos || awaitsServer;
         boolean mayGoFirst = !isBackground
                 ? !pod.hasBacklog()
                 : pod.queue == null
+                        && !awaitsServer
                         && nowNanos >= getBackgroundSendNanos(pod, waiter.priority == FetchPriority.PREFETCH);
         if (mayGoFirst && !request.paced && pod.limiter.getFreeCount(getGrant(pod), nowNanos) > 0) {
             sendRequest(request);
@@ -81,7 +89,8 @@ final class RequestDispatcher {
         if (isNewQueue) {
             serviceQueue(pod, queue);
         } else {
-            wheel.schedulePod(pod, isBackground && pod.silence == null && !followsPrefetch ? promotionNanos : nowNanos);
+            boolean keepsSchedule = isBackground && !awaitsServer && pod.silence == null && !followsPrefetch;
+            wheel.schedulePod(pod, keepsSchedule ? promotionNanos : nowNanos);
         }
     }
 
@@ -135,7 +144,8 @@ final class RequestDispatcher {
         if (queue.faultDelayed && permitCount > 0) {
             shedder.skipIfUnavailable(pod);
         }
-        long dueNanos = queue.promoteDueRequests(nowNanos);
+        // A promoted request would pass its server's backlog, and take a permit.
+        long dueNanos = backlogs.findBacklog(pod) == null ? queue.promoteDueRequests(nowNanos) : Long.MAX_VALUE;
         dueNanos = Math.min(dueNanos, sendQueuedRequests(pod, queue, awaitsResponse ? PermitGrant.NONE : grant));
         if (queue.hasIssuerRequests() && permitCount > 0) {
             dueNanos = Math.min(
@@ -160,14 +170,34 @@ final class RequestDispatcher {
         }
     }
 
+    /** Sends the background requests that their servers can take now. */
+    void releaseBacklogs() {
+        backlogs.releasePods(pod -> {
+            if (pod.queue != null) {
+                serviceQueue(pod, pod.queue);
+            }
+        });
+    }
+
     /** Returns the earliest time at which the pod may receive more. */
     private long sendQueuedRequests(Pod pod, PodQueue queue, PermitGrant grant) {
         long nowNanos = clock.getNanos();
         while (!queue.isEmpty() && pod.limiter.getFreeCount(grant, nowNanos) > 0) {
-            long sendNanos =
-                    queue.hasForegroundRequests() ? nowNanos : getBackgroundSendNanos(pod, queue.isNextPrefetch());
-            if (nowNanos < sendNanos) {
-                return sendNanos;
+            PodRequest yielding = queue.findNextBackgroundRequest();
+            if (yielding != null) {
+                long sendNanos = Math.min(
+                        yielding.promotionNanos,
+                        getBackgroundSendNanos(pod, yielding.priority == FetchPriority.PREFETCH));
+                if (nowNanos < sendNanos) {
+                    return sendNanos;
+                }
+                ServerBacklog backlog = backlogs.findBacklog(pod);
+                if (backlog != null && yielding.isNeeded() && !backlog.tryTakeTurn(yielding, nowNanos)) {
+                    if (shedder.tryShedForServer(yielding, backlog)) {
+                        continue;
+                    }
+                    return nowNanos + BACKLOG_REVIEW_NANOS;
+                }
             }
             if (queue.isNextPaced()) {
                 if (nowNanos < pod.nextPacedNanos) {

@@ -28,7 +28,9 @@ import io.ltq.fetch.http.Failure;
 import io.ltq.fetch.http.FakeTransfer;
 import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.http.ResponseHead;
+import io.ltq.fetch.http.SendQuota;
 import io.ltq.fetch.pod.DocumentUrl;
+import io.ltq.fetch.pod.OriginRules;
 import io.ltq.fetch.pod.PodLocator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -108,6 +110,8 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     /** If present, it receives the exchanges instead of the network. */
     List<Exchange> interceptedExchanges;
 
+    SendQuota quota;
+    long exchangeCount;
     int maxNetworkDelayMs;
     int fetchTimeoutMs = 3000;
     int queryAgeSeconds;
@@ -265,7 +269,13 @@ final class SimulatedPods implements SchedulerHost, TimeSource {
     }
 
     @Override
+    public SendQuota findQuota(OriginRules rules) {
+        return quota;
+    }
+
+    @Override
     public void sendExchange(Exchange exchange) {
+        exchangeCount++;
         if (interceptedExchanges != null) {
             interceptedExchanges.add(exchange);
             return;
