@@ -15,6 +15,7 @@ import io.ltq.fetch.http.Connector;
 import io.ltq.fetch.http.ConnectorRouteMonitor;
 import io.ltq.fetch.http.DnsHostResolver;
 import io.ltq.fetch.http.HostResolver;
+import io.ltq.fetch.http.ServerQueues;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.schedule.Requester;
 import io.netty.channel.EventLoop;
@@ -136,6 +137,10 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
     /** Examines up to 50,000 roots, so an event loop should not call it. */
     public List<PodPatternAdvice> listPodPatternAdvice() {
         return PodPatternAdvice.listAdvice(sharedRoots.getRootKeys(), router.getLocator());
+    }
+
+    public ServerQueues getServerQueues() {
+        return resources.getServerQueues();
     }
 
     public SharedPauses getSharedPauses() {

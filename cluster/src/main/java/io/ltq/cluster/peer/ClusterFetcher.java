@@ -168,7 +168,8 @@ public final class ClusterFetcher implements DocumentFetcher, PeerCalls, AutoClo
                 new RequestServer(connection, context, localFetcher, router::getShard, announcedBodyBudget),
                 new PauseRelay(connection, localFetcher.getSharedPauses(), context.time()),
                 new StorageRootRelay(connection, localFetcher.getSharedRoots()),
-                new CallRelay(connection, request -> callHandler.apply(request), context.time()));
+                new CallRelay(connection, request -> callHandler.apply(request), context.time()),
+                new ServerQueueRelay(connection, localFetcher.getServerQueues(), context.time()));
     }
 
     private @Nullable RequestSender findSender(Member member) {

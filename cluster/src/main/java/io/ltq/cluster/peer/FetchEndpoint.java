@@ -11,7 +11,8 @@ record FetchEndpoint(
         RequestServer server,
         PauseRelay pauseRelay,
         StorageRootRelay rootRelay,
-        CallRelay callRelay)
+        CallRelay callRelay,
+        ServerQueueRelay queueRelay)
         implements PeerHandler {
     @Override
     public void onFrame(byte type, ByteBuf input) {
@@ -36,6 +37,7 @@ record FetchEndpoint(
             case Frames.STORAGE_ROOT -> rootRelay.readRoot(input);
             case Frames.CALL -> callRelay.readCall(input);
             case Frames.REPLY -> callRelay.readReply(input);
+            case Frames.SERVER_PROGRESS -> queueRelay.readProgress(input);
             default -> {
                 // The frame is an optional addition of a later release; see Frames.
             }
@@ -64,6 +66,7 @@ record FetchEndpoint(
         pauseRelay.sendNewPauses();
         rootRelay.sendNewRoots();
         callRelay.failOverdueCalls();
+        queueRelay.sendNewProgress();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.fetch.PodFetcher;
 import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.SharedStorageRoots;
+import io.ltq.fetch.http.ServerQueues;
 import java.util.function.IntConsumer;
 
 /** Fetches from the pods that this node owns. Thread-safe. */
@@ -22,6 +23,8 @@ public interface LocalFetcher {
     SharedStorageRoots getSharedRoots();
 
     SharedPauses getSharedPauses();
+
+    ServerQueues getServerQueues();
 
     static LocalFetcher of(PodFetcher podFetcher) {
         return new LocalFetcher() {
@@ -43,6 +46,11 @@ public interface LocalFetcher {
             @Override
             public SharedStorageRoots getSharedRoots() {
                 return podFetcher.getSharedRoots();
+            }
+
+            @Override
+            public ServerQueues getServerQueues() {
+                return podFetcher.getServerQueues();
             }
 
             @Override

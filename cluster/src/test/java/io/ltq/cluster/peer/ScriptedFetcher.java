@@ -11,6 +11,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
 import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.SharedStorageRoots;
+import io.ltq.fetch.http.ServerQueues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -36,6 +37,7 @@ final class ScriptedFetcher implements LocalFetcher {
     final AtomicInteger openSessionCount = new AtomicInteger();
     volatile Consumer<Request> requestHandler = requests::add;
     final SharedStorageRoots sharedRoots = new SharedStorageRoots();
+    final ServerQueues serverQueues = new ServerQueues();
     final SharedPauses sharedPauses = new SharedPauses(TimeSource.SYSTEM);
     volatile long faultDelayNanos;
     volatile boolean poolDelayed;
@@ -62,6 +64,11 @@ final class ScriptedFetcher implements LocalFetcher {
     @Override
     public SharedStorageRoots getSharedRoots() {
         return sharedRoots;
+    }
+
+    @Override
+    public ServerQueues getServerQueues() {
+        return serverQueues;
     }
 
     @Override

@@ -14,6 +14,7 @@ public final class ClientResources {
     final TlsContexts tlsContexts;
     final BodyBudget bodyBudget;
     final ConnectionHistory connectionHistory = new ConnectionHistory();
+    private final ServerQueues serverQueues = new ServerQueues();
     private final FetchConfig config;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final Map<PodHttpClient, PoolBacklog> backlogsByClient = new ConcurrentHashMap<>();
@@ -26,6 +27,10 @@ public final class ClientResources {
         bodyBudgetBytes =
                 Math.max(config.maxDocumentBytes(), Runtime.getRuntime().maxMemory() / 12);
         bodyBudget = new BodyBudget(bodyBudgetBytes);
+    }
+
+    public ServerQueues getServerQueues() {
+        return serverQueues;
     }
 
     public List<MemoryAccount> listMemoryAccounts() {

@@ -3,7 +3,6 @@ package io.ltq.fetch.http;
 import io.ltq.fetch.RouteMonitor.Scope;
 import io.ltq.fetch.pod.OriginRules;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -11,7 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The outcomes of the connection attempts of all event loops, as the suspects of each {@link Scope}, and their {@link ServerQueue}s. Thread-safe. */
+/** The outcomes of the connection attempts of all event loops, as the suspects of each {@link Scope}. Thread-safe. */
 final class ConnectionHistory {
     /** Each response searches {@link #failedNamedOrigins}. An origin that finds no room is recorded at a later failure. */
     private static final int MAX_FAILED_NAMED_COUNT = 8;
@@ -22,17 +21,8 @@ final class ConnectionHistory {
     private final CopyOnWriteArrayList<String> failedOrigins = new CopyOnWriteArrayList<>();
     private final CopyOnWriteArrayList<String> failedNamedOrigins = new CopyOnWriteArrayList<>();
     private final Set<String> listedIssuerOrigins = ConcurrentHashMap.newKeySet();
-    private final Map<String, ServerQueue> queuesByProvider = new ConcurrentHashMap<>();
     private final AtomicInteger pathFailureCount = new AtomicInteger();
     private volatile @Nullable String connectedOrigin;
-
-    /** Only the origins and providers that the policy names have pods on several event loops. */
-    ServerQueue getServerQueue(OriginRules rules) {
-        String provider = rules.named() ? rules.origin() : rules.provider();
-        return provider == null
-                ? new ServerQueue()
-                : queuesByProvider.computeIfAbsent(provider, key -> new ServerQueue());
-    }
 
     /** Makes {@code origin} count as named. Only the operator's issuers and their key sets have such origins. */
     void addListedIssuerOrigin(String origin) {

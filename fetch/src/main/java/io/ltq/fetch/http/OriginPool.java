@@ -67,7 +67,7 @@ final class OriginPool {
         authority = endpoint.server() == null ? host : null;
         http1CommonHead = Http1Connection.encodeCommonHead(host);
         multiplexed = !isExclusive() && mayUseHttp2();
-        evidence = new OriginEvidence(client, client.resources.connectionHistory.getServerQueue(rules));
+        evidence = new OriginEvidence(client, client.resources.getServerQueues().getQueue(rules));
         opener = new ConnectionOpener(this, client);
         acceptProbe = new AcceptProbe(this);
     }

@@ -19,6 +19,7 @@ import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.ForwardingFetchSession;
 import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.SharedStorageRoots;
+import io.ltq.fetch.http.ServerQueues;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 
@@ -89,6 +90,11 @@ public final class ReplayingFetcher implements LocalFetcher {
     @Override
     public SharedStorageRoots getSharedRoots() {
         return delegate.getSharedRoots();
+    }
+
+    @Override
+    public ServerQueues getServerQueues() {
+        return delegate.getServerQueues();
     }
 
     @Override

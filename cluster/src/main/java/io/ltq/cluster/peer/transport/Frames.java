@@ -96,6 +96,9 @@ public final class Frames {
     /** Both directions: call id, whether the call was served, and if so its reply. */
     public static final byte REPLY = 61;
 
+    /** Both directions: how far a pod server has worked through its queue. */
+    public static final byte SERVER_PROGRESS = 52;
+
     private Frames() {}
 
     /** Starts a frame and returns the index to pass to {@link #endFrame}. */
