@@ -14,6 +14,7 @@ import io.ltq.simulator.world.WorldSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -141,6 +142,27 @@ class PodProtocolTest {
             assertThat(body.readNBytes(7)).asString(StandardCharsets.UTF_8).isEqualTo("@prefix");
         }
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(600));
+    }
+
+    @Test
+    void slowdownLimitsRateOfFirstOrigin() {
+        assertThat(putSlowdown("{\"requestsPerSecond\": -1, \"pauseMs\": 0}")).isEqualTo(400);
+        assertThat(putSlowdown("{\"requestsPerSecond\": 5, \"pauseMs\": 0}")).isEqualTo(200);
+        client.fetchUrl(world.getWebId(0));
+        long startNanos = System.nanoTime();
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(client.fetchUrl(world.getWebId(0)).statusCode()).isEqualTo(200);
+        }
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(900));
+    }
+
+    private int putSlowdown(String body) {
+        return client.sendRequest(createRequest(simulator.getControlUrl() + "/slowdown")
+                        .PUT(HttpRequest.BodyPublishers.ofString(body)))
+                .join()
+                .statusCode();
     }
 
     private String createBearerHeader(int user) {
