@@ -79,3 +79,4 @@ The evidence here is weak, because A and B differ in machines and weights too: t
 **A send window for background requests.** HTTP/2 requests had no order of priority, because one connection was assumed to take them all. Foreground requests now go first, and background ones wait in the pool while too many requests
 are unconfirmed. What is in the path's buffers cannot be passed, so that bounds a foreground request's wait behind background ones. The first limit, 2,048, [probably throttled slow origins](where-the-time-goes-median-admission.md#why-the-last-ones-were-last) on sixty machines. With 8,192 the wait is 550 ms at a server that reads 15,000 a second. A full window sends a PING, so a server that
 answers slowly but reads promptly is not limited. A limit on the age of unconfirmed requests was rejected on paper, since a quiet connection confirms only after 200-500 ms. `SendWindowTest` shows the order; the gain was not measured alone.
+The window [now follows the delay](slow-servers.md).
