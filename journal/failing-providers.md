@@ -20,8 +20,9 @@ So a node's loops now share the evidence, and after 16 late responses in a row i
 | Evidence per loop | 189, 125, 125 | 157, 120, 74 |
 | As built | 256, 256, 256, in 5.4-5.6 s | 256, **167, 170** |
 
-A query after a failed one also waits behind its abandoned requests. With three nodes, the server probably reaches the last node's block only after 3.4 s, and until then that node cannot tell it from a hung backend. Nodes would have to
-exchange the evidence.
+A query after a failed one also waits behind its abandoned requests. With three nodes, the server probably reaches the last node's block only after 3.4 s, and until then that node cannot tell it from a hung backend. Nodes therefore
+exchange the evidence of a sustained run, at most twice a second for each provider (`ServerQueues`). `SerialServerTest` gives three nodes that order, and all working pods are read.
+Postponing the timeouts of any server that has answered nothing was rejected on paper, since it doubles them for a hung backend.
 
 ## A silent server is found once
 With one of 16 providers frozen, each of its pods waited for a timeout of its own, and the median homepage ended at the deadline.
@@ -41,3 +42,5 @@ watched, which bounds the probes. A backend that hangs behind a working proxy is
 | Adds 2 s to each response | **10.0**, the deadline |
 
 The slow provider's documents are readable, and a homepage reads several in a row. Ending sooner would mean giving them up, which `fetchTimeoutMs` already lets a client choose.
+By calculation, a profile and a post there arrive after 5 s, and a stalled pod among that post's reactions times out after 8 s. No order of requests therefore gets the end within 1.15 times the healthy one, which is 7 s.
+That takes skipping readable documents of a server that has no backlog, and was not built.
