@@ -122,3 +122,16 @@ Afterwards, seeds 0 to 40 each had one trace in two or three JVMs, one of them w
 Seeds 0 to 999 passed at a8209f03, and 0 to 199 again with [the fix for seed 100](bugs/returned-request-lost-its-wait.md). Two failures of earlier, unrepeatable traces were not traced:
 seed 71 (`timeout` just after a server's isolation, which matches [a fixed bug](bugs/timeout-after-path-recovery.md)) and seed 25 (`deadline` below a document whose server was isolated for 8.5 s,
 with a node killed 1.2 s after the deadline).
+
+## How often a fresh seed fails
+Any change of timing gives every seed a new trace, so a cause that affects one seed in a thousand fails about one run in five of the 200 seeds. At 1eaaf36c, four in a thousand failed.
+Eight causes were then fixed: [one after a pause](bugs/pod-skipped-after-node-pause.md), [those four](bugs/documents-lost-to-node-faults.md), [a stale refusal](bugs/stale-refusal-fails-later-query.md)
+and [two after a route change](bugs/timeouts-after-route-change.md). Neither the checker nor the model of TCP was changed.
+
+| Code | Independent faults | Two at a time | Route change | Pause on a slow route | Cluster pause | Paused server | Direct origins |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| With the first five or six fixes | 1 of about 975 | 0 of 400 | 2 of 230 | 0 of 230 | 0 of 230 | 0 of 230 | 0 of 30 |
+| 555b35ed, with all | 0 of 700 | | 0 of 400 (just before its rebase) | 0 of 30 | 0 of 30 | 0 of 4 | 0 of 206 |
+| e1e2f1af | 0 of 500 | 0 of 300 | 0 of 30 | 0 of 30 | 0 of 30 | 0 of 4 | 0 of 6 |
+
+Six cores run about one seed a second, and a profile shows no method above 4%. Calling `injectFault` twice was expected to find failures sooner, and found none.

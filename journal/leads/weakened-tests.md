@@ -63,6 +63,7 @@ A model that did not write these changes reviewed them by reading.
 | --- | --- | --- |
 | `PromiseChecker` | A `deadline` below a document whose server was down for 7 s of the query; see [the bug](../bugs/slow-server-extends-deadline.md) | Nothing: such an outage no longer extends the deadline |
 | `SuspendedServerTest.retriesTheOnlyPodOfAnOriginAfterItsStall` | Recovery after ten unanswered requests at an origin that is not direct | Test its bound of two minutes on a simulated clock |
+| `VisitChainTest` (not yet reviewed) | That cold nodes accept each query of a visit at its first attempt. On two shared cores they refused 1 to 3 of the 6 visits as `busy`, for a new template or for computation | Nothing: that answer is correct. The visits' clients retry, and no query may fail |
 
 ## Unexplained failures and gaps
 
