@@ -18,7 +18,8 @@ So a node's loops now share the evidence, and after 16 late responses in a row i
 | --- | --- | --- |
 | Before | 146, 44 | |
 | Evidence per loop | 189, 125, 125 | 157, 120, 74 |
-| As built | 256, 256, 256, in 5.4-5.6 s | 256, **167, 170** |
+| Evidence per node | 256, 256, 256, in 5.4-5.6 s | 256, **167, 170** |
+| As built: exchanged between nodes | | 256, 256, 256, 256, in 5.6-5.8 s |
 
 A query after a failed one also waits behind its abandoned requests. With three nodes, the server probably reaches the last node's block only after 3.4 s, and until then that node cannot tell it from a hung backend. Nodes therefore
 exchange the evidence of a sustained run, at most twice a second for each provider (`ServerQueues`). `SerialServerTest` gives three nodes that order, and all working pods are read.

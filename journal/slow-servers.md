@@ -53,6 +53,7 @@ Each row is one run. Coverage is that of 7-10 manifests. No pod received more th
 - **A short overload now loses more documents,** since a backlog up to the deadline absorbs some seconds of excess. A long one loses fewer, probably because the lost documents are no longer those that many links follow.
 - The last row's cluster rerouted 12,800 requests against 4,700, and its end's p99 was 17 s against 12 s. The cause was not found. Nothing was skipped for a server. In another cold pair, that p99 was 22 s against 24 s.
 - An earlier, unpaired run of `pausing` skipped 0.26% of the documents as `pod_rate_limit`, with the window for each connection. The counter that tells a server's excess from a pod's did not exist yet.
+- A frozen provider still costs nothing: one node at one homepage a second ended at 6.16 and 6.09 s, against 6.14 s without it.
 - The three parts were measured only together. The CPU time per document did not differ in the healthy pairs.
 
 ## Whether ltq limited those origins
