@@ -1,5 +1,7 @@
 # Sharing connections between a provider's subdomains
 
+**Sharing is off,** behind the system property `ltq.shareConnections`, because it [can break the pod limit](#why-it-is-off).
+
 ## Problem
 With a subdomain per pod and TLS, a document cost at least nine times the CPU time of plain HTTP/2. A homepage opened about 730 connections,
 and matching each URL against five wildcard lists was a tenth of the profile. [Sharing had been rejected](http-parsers.md#tls-with-an-origin-per-pod),
@@ -61,6 +63,21 @@ all shared with other work. The versions ran one after another. Each cell has th
 
 The world has 10,000 pods, so most hosts of the warm runs were already verified. The cold run made 1,168 requests per 1,000 documents, against 1,045.
 
+## Why it is off
+An independent test, run by a model, found two servers at which the verification breaks the pod limit. A control request takes no permit, since it was thought to address no pod.
+
+| Server | Seen at 711e3afb |
+| --- | --- |
+| It passes unknown hosts to its first pod, as nginx does with its default server | That pod answered 404 for the other hosts' paths, so every host verified and sharing never stopped. It got 100 requests in one second, in each of six rounds (`providers-fallback-pod-over-limit`) |
+| It selects the pod by the path and ignores the authority | Each control request reached the pod of its cause. In the history check, 9 of 12 saturated pods got 11 requests within a second |
+
+Charging the control request to its cause's pod would fix only the second. Limiting control requests for each server would allow ten new hosts a second in the whole cluster.
+Asking once how the server answers `/` for an unknown host would recognize the usual fallback pod, but not one that answers 404 there. None was built.
+Without verification, such a server [gives wrong answers](bugs/default-backend-fallback-pod.md). Both break a promise, so the default is again a connection for each host.
+
+With the property, a server needs a certificate for `*.pods.example`, and must accept a handshake for `ltq-UUID.pods.example`. If an eighth of its hosts are answered wrongly, sharing stops for ten minutes.
+A host with a pattern of its own, without a wildcard, never shares. `benchmarks/providers/run --share-connections` sets the property, as the figures here need.
+
 ## Figures of the first design
 `benchmarks/providers/run plain subdomains ...`: one node on three cores of a machine whose 32 cores were all busy, 2 homepages a second for 20 s per run, the cases
 alternating on one warm node. At this rate wake-ups make plain HTTP/2 about twice as costly as under load, which flatters every ratio.
@@ -83,6 +100,5 @@ The locator's gain was not measured by itself.
 - Names under `.localhost` need no DNS. A real provider costs one lookup per host and 30 s, which was not measured.
 - A default backend that keeps a stale copy of a host is verified for it. So is one that treats two hosts that it lacks differently, such as by their names.
 - A server that denies unknown hosts with 401 or 403 shares only the hosts whose first requested document is public. One that answers them with 5xx, or with a document, shares nothing.
-- A fallback pod receives the control requests and the anonymous first requests outside its own permits, until sharing stops.
 - The control request precedes the host's first request. Sending both at once would save a round trip.
 - HTTP/1.1 shares nothing.

@@ -42,7 +42,7 @@ await h.runScenario(async () => {
     DEFAULT_BACKENDS[host.split('.')[1]](host, request, response);
   }).on('sessionError', () => {}).listen({ port: PORT, host: '127.0.0.1', backlog: 4096 });
   const origins = domains.map(domain => `https://*.${domain}.localhost:${PORT}`);
-  const { nodes } = await h.startCluster({ origins, nodeCount: 1, hasPodPatterns: false,
+  const { nodes } = await h.startCluster({ origins, nodeCount: 1, javaOptions: '-Dltq.shareConnections=true', hasPodPatterns: false,
     options: ['--pod-ca-file', `${directory}/certificate.pem`, ...origins.flatMap(origin => ['--pod-pattern', origin])] });
 
   async function readHosts(prefix, domain, path, hostCount = HOST_COUNT) {

@@ -49,7 +49,7 @@ await h.runScenario(async () => {
   startProxy();
   const domains = Object.keys(STATUS_BY_DOMAIN);
   const origins = domains.map(domain => `https://*.${domain}.localhost:${PROXY_PORT}`);
-  const { nodes } = await h.startCluster({ origins, nodeCount: 1, hasPodPatterns: false,
+  const { nodes } = await h.startCluster({ origins, nodeCount: 1, javaOptions: '-Dltq.shareConnections=true', hasPodPatterns: false,
     options: ['--pod-ca-file', `${directory}/certificate.pem`, ...origins.flatMap(origin => ['--pod-pattern', origin])] });
 
   const violations = [];

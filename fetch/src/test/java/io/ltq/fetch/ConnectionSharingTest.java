@@ -16,12 +16,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A provider with a subdomain per pod and a wildcard certificate. Each document's body is its host's first label, and the provider has all hosts but those of control requests. */
 class ConnectionSharingTest extends LoopbackFixture {
+    private static final String SHARING_PROPERTY = "ltq.shareConnections";
     private static final int HOST_COUNT = 100;
     private static final String PRIMING_PATH = "/priming";
 
@@ -30,6 +33,27 @@ class ConnectionSharingTest extends LoopbackFixture {
     private TestServer server;
     private volatile Consumer<Call> controlHandler = call -> call.sendStatus(404);
     private int primingCount;
+
+    @BeforeEach
+    void enableSharing() {
+        System.setProperty(SHARING_PROPERTY, "true");
+    }
+
+    @AfterEach
+    void disableSharing() {
+        System.clearProperty(SHARING_PROPERTY);
+    }
+
+    @Test
+    void sharesNothingByDefault() throws Exception {
+        disableSharing();
+        startProvider(Protocol.HTTP_2, ConnectionSharingTest::sendHostLabel);
+
+        assertReadsAllHosts("first");
+        assertReadsAllHosts("second");
+
+        assertThat(server.calls).hasSize(2 * HOST_COUNT).noneMatch(ConnectionSharingTest::isShared);
+    }
 
     @Test
     void readsAllHostsOverFewConnections() throws Exception {

@@ -43,6 +43,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Times are on the running clock. Confined to the client's event loop.
  */
 final class ConnectionSharing {
+    /**
+     * The system property that turns sharing on. It cuts the CPU time of a document on a subdomain from about nine times that of plain
+     * HTTP/2 to 1.5 times or less. It is off because a server that passes unknown hosts to a pod gives that pod the requests that verify
+     * other hosts, above the pod limit. Turn it on only if the server of every wildcard pattern selects pods by the request's authority,
+     * and itself rejects hosts that it does not have. See journal/connection-sharing.md.
+     */
+    private static final String SHARING_PROPERTY = "ltq.shareConnections";
+
     private static final int MAX_SERVERS_PER_PROVIDER = 64;
 
     /** About 30 MB. An evicted host is resolved again. */
@@ -150,7 +158,9 @@ final class ConnectionSharing {
     /** Tests whether the server of {@code channel}, a new HTTP/2 connection to the host of {@code rules}, can be shared. */
     void offerConnection(OriginRules rules, Channel channel) {
         String provider = rules.provider();
-        if (provider == null || !(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+        if (provider == null
+                || !Boolean.getBoolean(SHARING_PROPERTY)
+                || !(channel.remoteAddress() instanceof InetSocketAddress remote)) {
             return;
         }
         List<SharedServer> servers = serversByProvider.computeIfAbsent(provider, key -> new ArrayList<>());
