@@ -298,3 +298,37 @@ In efc931fc, reading found no way to exceed the limit under the stated assumptio
 | `RefreshTest` | An unreached `changed` URL is now requested, and one list of requests is checked only at its end |
 
 Not covered: overload and the new admission, pod moves by load, a full memory pool, second senders (which are off), traces, retention, power loss and separate machines.
+
+## After 97f8f3a0
+
+A model that wrote none of the changes ran real processes, four nodes each time, on ten cores that other work saturated. So no time was judged.
+
+| Commit | Run | Faults | Result |
+| --- | --- | --- | --- |
+| 711e3afb | History check, subdomains, 501 queries | 5 | **Nine pods got 11 requests in a second** |
+| bd93d303 | History check, direct subdomains, 945 queries | 17, mostly lapses of a lease | **Eleven pods did** |
+| 0d1cb918 | History check, HTTP/1.1, 573 queries | 9, one a kill of all processes | No violation |
+| cba3e0e6, sharing off | History check, subdomains, 375 queries | 8 | No violation |
+| 711e3afb; cba3e0e6, sharing off | `faults-concurrent-keys`, 2,261 and 621 keys | 10 and 5 | No key started two queries |
+| bd93d303 | `ltq bench --verify`, 2.1 million pod requests | 6 | Verified |
+| 0d1cb918 | The same with one slow origin | 6 | [A recovered pod was skipped](bugs/recovered-pod-skipped.md); open |
+
+**The verification of hosts broke the pod limit.** Its control requests take no permit, and a server that selects pods by their paths passes them to a pod. Without them, eleven arrivals spanned at least 1,005 ms in both runs.
+A server that answers unknown hosts from its first pod gave that pod 100 requests a second, where 0.3.0 sent none: `providers-fallback-pod-over-limit`. The Java tests could not see this,
+because the same commit made the simulator count such requests for no pod. [Connection sharing](connection-sharing.md) is therefore off by default.
+
+The guarantees gained no exception. But under a server's sustained overload, accepted queries now skip its background documents as `pod_rate_limit`, although those pods are below their limit.
+
+| Test | Strictness |
+| --- | --- |
+| `VisitChainTest` | **Weaker:** it accepts `busy` for 90 s, also after the crash and for a visit's later queries. Its checks of the answers are unchanged, and it now rejects any failed query |
+| `ClusterSimulationTest` | Five deterministic cases in `RouteFaultTest` replace the expected failure. Its four seeds are outside those that CI runs |
+| `SecondSenderTest`, `OverflowTest`, and three methods with second senders | Deleted with the feature. Their faults are still injected with one sender |
+| `FailingProviderTest` | Stricter. With a fetch timeout of 1 s it failed two of four runs, and two of five on the code of 97f8f3a0. With 3 s it passed four of four |
+| `DirectOriginTest`, `RefreshTest`, `load-all-memory-consumers`, `providers-default-backend-*` | Stricter |
+| `SettledEventTest` | A tighter bound, but with a `settleMs` of 50 instead of the default |
+| `ConnectionSharingTest`, `providers-shared-connections` | More cases, but their sharing servers now reject unknown hosts, and none counts the control requests toward a limit |
+
+The other changed tests only gained cases or follow new signatures.
+
+Not covered: zones, old and empty disks, overload, moves of pods by load, more than four nodes, and separate machines.
