@@ -200,6 +200,12 @@ final class StragglerMonitor {
                 return;
             }
             applyTimeouts(exchange, handle);
+        } else if (!exchange.answered
+                && request.hasWaiters()
+                && ageNanos >= request.getMinTimeoutNanos()
+                && handle.mayHaveLostResponse()) {
+            // The timeout awaits evidence until the outage ends, and a deadline may pass before that.
+            recordPoolDelay(exchange, ageNanos);
         }
         // Cancelling sooner would cost an HTTP/1.1 connection, and delay the permit.
         if (!request.isNeeded() && ageNanos >= SILENCE_NANOS) {

@@ -316,6 +316,19 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    @Test
+    void countsWaitForAResponseAsFaultDelayWhileTheNodeIsCutOff() {
+        FetchSession session = requestDocument(startFetcher(false), "document");
+        simulation.runFor(ofMillis(100));
+        network.dropPackets(path -> true, ofSeconds(9));
+        cutOff = true;
+        grant = PermitGrant.NONE;
+
+        simulation.runFor(ofSeconds(7));
+
+        assertThat(Duration.ofNanos(session.getFaultDelayNanos())).isBetween(ofSeconds(6), ofMillis(7100));
+    }
+
     /** Asserts that the request that {@code session} has just made costs its query one fetch timeout. */
     private void assertExtendedBeyondFetchTimeout(FetchSession session) {
         long startNanos = simulation.getNanos();
