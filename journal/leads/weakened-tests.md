@@ -75,3 +75,7 @@ A model that did not write these changes reviewed them by reading.
 | `VolatileDisk` reverts no directory operation | Unchanged, so a missing sync of a directory fails no test |
 | `AcceptQueueMonitor`'s constants, and the four classes for congestion | The load experiment was not repeated. A test of a server at its connection limit [found a bug](../bugs/idle-connections-starve-server.md) |
 | `SoakTest` detects only leaks from 30 KB per query | Unchanged |
+
+## `VisitChainTest`
+Since f688cc9e, its visits repeat a query after `busy` for up to 90 s, also after the crash. Cold nodes on shared cores had rightly refused three first queries. An independent review, by a model, judged it weaker:
+the answers are checked as before, but nothing checks that a visit is accepted at the first attempt. Still owed: warm the nodes first, and allow `busy` only before the crash.
