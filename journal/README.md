@@ -89,6 +89,7 @@ are less strict than they once were.
 
 - [From the baseline to sixty nodes](sixty-nodes.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Other workloads and faults at 08737c5](measurements-08737c5.md)
 - [The limit of a data plane in Java](data-plane-prototype.md)
 - [The data plane](data-plane.md)
 - [The owner's path of a request](owner-path.md)
@@ -96,6 +97,7 @@ are less strict than they once were.
 - [Shared threads and the steadier window on virtual machines](shared-threads-on-virtual-machines.md)
 - [Where the time goes with paced loops](where-the-time-goes-paced-loops.md)
 - [Where the time goes with median-driven admission](where-the-time-goes-median-admission.md)
+- [Where the time goes with shared threads and a steadier window](where-the-time-goes-shared-threads.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
 - [A mesh for hundreds of nodes](mesh.md)
