@@ -79,3 +79,7 @@ A model that did not write these changes reviewed them by reading.
 ## `VisitChainTest`
 Since f688cc9e, its visits repeat a query after `busy` for up to 90 s, also after the crash. Cold nodes on shared cores had rightly refused three first queries. An independent review, by a model, judged it weaker:
 the answers are checked as before, but nothing checks that a visit is accepted at the first attempt. Still owed: warm the nodes first, and allow `busy` only before the crash.
+
+## `HotPodTest` runs alone
+At 11fc7a7b, one query of its last round listed the celebrity's profile as `timeout`. Two other system tests ran beside it, the load average was near 60, and a minute later the host took 37% of the machine's time.
+The simulator shares the test's JVM, so it may really have been silent for 3 s; that was not established. CI now runs this test after the others. Its assertions and load are unchanged.
