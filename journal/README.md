@@ -8,7 +8,7 @@ the code as it was then; [the manual](../README.md#documentation) describes it a
 [bugs/](bugs) has one file for each bug since 0.2.0. [leads/](leads) has what independent tests ran, and the suspected bugs
 that they did not reproduce; later fixes settle some of them. Of the scripts that they name, only some are kept in
 [system-tests/reproductions](../system-tests/reproductions). [leads/weakened-tests.md](leads/weakened-tests.md) lists the tests that
-are less strict than they once were.
+are less strict than they once were, and [leads/promises.md](leads/promises.md) the promises that they cite by id.
 
 ## Traversal
 

@@ -17,9 +17,9 @@ wall clock steps. Runs 2-4 also sent probes: a chain of eight documents that tak
 | 4 | 3 nodes, HTTP/2 pods; partitions, delay, loss, pauses | 12 | 926 | 29 | 17,213 | 460 | No violation; 5 probes partial |
 
 - No run had a wrong, lost or repeated row, a row of another user, a working pod listed as failed, or over 10 requests to a pod in a second.
-- All ten partial probes ran during a delay between one node and the pods (journal row 23).
+- All ten partial probes ran during a delay between one node and the pods.
 - In run 3, a node whose clock was 25 minutes ahead refused DPoP proofs with 401. The checker reported those, and three later uses of proofs of the same clients as replays; these
-  appear to be first uses of the refused proofs. Two documents of the hottest pod were `deadline` (journal row 28).
+  appear to be first uses of the refused proofs. Two documents of the hottest pod were `deadline`.
 - Seven single faults in sequence (SIGKILL and SIGSTOP) hit long and ended queries with keys. Every sampled query was served by the other two nodes during each fault; seven resumes took
   13.6-17.8 s, which led to `faults-two-copy-log-blocks-resume`. The run ended early through a fault of its harness, without a final audit.
 - Coverage is thin for clock steps (two) and the warm-up (one restart). TLS toward pods, disk faults and more than four nodes were not run.

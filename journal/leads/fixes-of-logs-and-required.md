@@ -40,7 +40,7 @@ No existing unit test lost an assertion.
 | Change | Verdict |
 | --- | --- |
 | `pod-credentials.test.ts` gives the case of the first token valid tokens | Narrower, as the fix intends. Two new cases cover expired and opaque tokens. A retry after a renewal of an opaque token can now start a second query, and the journal's cost names only the expiry |
-| `ReachabilityVerifier`, behind `ltq verify` and the tests that use it | Less strict on purpose: it accepts an answer whose required extended profile is `not_rdf`. feed-api.md still makes that an error, as the journal admits. [Since restored](../bugs/required-profile-not-rdf.md) |
+| `ReachabilityVerifier`, behind `ltq verify` and the tests that use it | Less strict on purpose: it accepts an answer whose required extended profile is `not_rdf`. The API's specification still makes that an error, as the journal admits. [Since restored](../bugs/required-profile-not-rdf.md) |
 | `LogMoveTest`, `EnsembleRunnerTest` (131864be) | Only the setup changed |
 | `JsonAppenderTest`, `NonMemberTest` | Stricter |
 | `AnswerVerifierTest`, `InMemoryLogStore`, `FakePods`, `TestCluster` | New cases and hooks; existing cases are unchanged |

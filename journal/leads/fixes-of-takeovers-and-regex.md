@@ -11,7 +11,7 @@ An independent test, run by a model on an overloaded machine, so timings are rou
 | A pod's queue | 6 mixes of 4-11 users on saturated pods, once on each release | At most 10 requests a second, no foreign row, and similar numbers of documents read |
 | Large documents | 6 queries over 3,000 small documents and 1,200 of 100 KB, with heaps of 512 MB | All complete and exact. Whether a projected block was dropped and requested again is unknown |
 | Interrupted queries | 3 queries of 30,000 rows after a crash: status on both survivors, another user's calls, cancellation, resume, concurrent row pages, expiry | No stale state, 404 for the other user, right order, expiry after 27.5 s with a retention of 25 s |
-| History check | Seed 811, 100 s, 5 faults, 547 sessions | Five reports, all `required_document_unavailable` for a denied extended profile. feed-api.md now requires that, so the checker is outdated |
+| History check | Seed 811, 100 s, 5 faults, 547 sessions | Five reports, all `required_document_unavailable` for a denied extended profile. The API now requires that, so the checker is outdated |
 
 The Java client, the console, the operator token and the changes for slow readers were only read.
 

@@ -1,6 +1,6 @@
 # Runs and leads: clients, sign-in and pod credentials, at 77b7376e
 
-From an independent test of the clients, run by a model. All scripts but one use `clients-provider-support.mjs`'s mock provider; that one imports only a helper from it.
+From an independent test of the clients, run by a model. All scripts but one use `clients-provider-support.mjs`'s mock provider; that one imports only a function from it.
 
 ## Finds, worst first
 | Script | Shown | Control | 6a36ad67 |

@@ -1,4 +1,4 @@
-// Promises P19, P20 and feed-api.md: `required` "looks wherever the query's rule does".
+// Promises P19, P20 and the API's specification: `required` "looks wherever the query's rule does".
 // Trigger: under the rule solid, the link to the block list is in the pim:preferencesFile, and the list answers 500.
 // With CONTROL=1, the profile links the same document by rdfs:seeAlso.
 import * as h from './harness.mjs';

@@ -1,4 +1,4 @@
-// Promises P19, P20, P24 and feed-api.md: `required` "looks wherever the query's rule does".
+// Promises P19, P20, P24 and the API's specification: `required` "looks wherever the query's rule does".
 // Trigger: a profile links its moved extended profile by the old URL, which redirects, and by the new one, which is outside `within`.
 // The block list that it links answers 500. With CONTROL=1, the profile has only the old URL.
 import * as h from './harness.mjs';

@@ -1,4 +1,4 @@
-// Promises B3, P69 and api.md: "The user is `iss` with `webid`, else with `sub`".
+// Promises B3, P69 and the API's specification: "The user is `iss` with `webid`, else with `sub`".
 // Trigger: on a cluster without an issuer, Alice's renewed token has her issuer and WebID but another `sub`, and her node crashes.
 // With CONTROL=1, `sub` stays the same.
 import * as h from './harness.mjs';

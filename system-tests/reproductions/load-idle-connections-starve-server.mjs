@@ -1,4 +1,4 @@
-// Promises P7, P10 and P17, and api.md: `failed` means that "the pod was asked and failed, never the engine".
+// Promises P7, P10 and P17, and the API's specification: `failed` means that "the pod was asked and failed, never the engine".
 // Trigger: one query reads 200 pods of a plain HTTP/1.1 server that is behind Apache's prefork module with Debian's limit of 150 workers.
 // The control turns Apache's keep-alive off, so that the engine's idle connections hold no worker. Needs the program apache2.
 import * as h from './harness.mjs';
