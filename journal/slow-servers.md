@@ -17,7 +17,8 @@ A server with a stream limit, such as nginx, got more connections as it fell beh
    halves or doubles at most once per round trip, and closes as soon as a request is late. Foreground requests ignore it.
 2. **The backlog waits in the pods' queues** (`ServerBacklog`), without permits. The server's turn goes to the pod with the oldest query's request; batch queries and prefetches come last.
    A refresh counts as a new query. While there is a backlog, nothing is promoted at its pods.
-3. **A sustained excess is skipped** (`ServerOverload`), as it is [at a saturated pod](permit-order.md). That needs four users' queries, which began 5 s or more after the first overdue request.
+3. **A sustained excess was skipped** (`ServerOverload`, in 58916927), as it is [at a saturated pod](permit-order.md). That needed four users' queries, which began 5 s or more after the first overdue request.
+   It [was removed](#the-skipping-was-removed).
 
 [The earlier overload control](http-congestion.md#overload-control-was-removed) judged response times, and mistook slow pods for an overloaded server. This one judges only how soon the server's
 process reads, which a PING shows whatever the pods do.
@@ -55,6 +56,26 @@ Each row is one run. Coverage is that of 7-10 manifests. No pod received more th
 - An earlier, unpaired run of `pausing` skipped 0.26% of the documents as `pod_rate_limit`, with the window for each connection. The counter that tells a server's excess from a pod's did not exist yet.
 - A frozen provider still costs nothing: one node at one homepage a second ended at 6.16 and 6.09 s, against 6.14 s without it.
 - The three parts were measured only together. The CPU time per document did not differ in the healthy pairs.
+
+## The skipping was removed
+It bought time with coverage, and needed an exception to promise 5. On [sixty machines](where-the-time-goes-shared-threads.md#why-the-last-ones-were-last) it was nearly all of the lost coverage.
+A request now waits for its server until its query's deadline, as in 0.3.0. The window and the backlog's order remain.
+
+The method is as above, with df5edb0a as the build that skips, at a load average of 90-115. Each row is one run.
+
+| Case | Skipping | End: median and p99, s | p99 ratio: first result | 90% of rows | Coverage |
+| --- | --- | --- | --- | --- | --- |
+| Healthy and cold, 45 s | With | 9.09, 15.1 | 9.82 | 5.47 | 99.996% |
+| | Without | 8.03, 16.4 | 8.89 | 4.90 | 99.993% |
+| Healthy, 45 s | With | 6.08, 7.5 | 1.47 | 1.53 | 100% |
+| | Without | 6.08, 8.9 | 1.95 | 1.60 | 100% |
+| `pausing`, 45 s | With | 6.12, 8.1 | 1.20 | 1.54 | 99.990% |
+| | Without | 6.13, 8.2 | 1.27 | 1.53 | 99.997% |
+| `overloaded`, 45 s | With | 6.27, 8.7 | 1.49 | 1.65 | **99.54%** |
+| | Without | **6.70,** 8.7 | 1.36 | 1.62 | **99.997%** |
+
+- Skipping took effect only in `overloaded`, so the other rows show the noise between two equal builds.
+- There it gave up 40 documents per query for 0.43 s of the median end. The gain in first results and rows came from the window and the order alone.
 
 ## Whether ltq limited those origins
 At this scale it does not: before the change, too, a server with a fifth to spare caught up after each pause of 600 ms, and only one below its demand had a standing backlog.

@@ -17,7 +17,6 @@ public enum FetchCounter {
     FAILURES("Requests that failed without a usable response, timeouts aside"),
     PAUSES("Responses that asked for a pause: status 429, or 503 with Retry-After"),
     SKIPPED_RATE_LIMIT("Documents skipped as pod_rate_limit"),
-    SKIPPED_SERVER_OVERLOAD("Documents skipped as pod_rate_limit because their server was overloaded"),
     ANONYMOUS_COPIES("Documents read anonymously because the pod limit prevented the request with the credential"),
     SKIPPED_UNAVAILABLE("Documents skipped as pod_unavailable"),
     CONNECTIONS_OPENED("Connections established to pod servers"),

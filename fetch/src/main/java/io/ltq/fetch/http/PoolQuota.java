@@ -2,7 +2,6 @@ package io.ltq.fetch.http;
 
 import static io.ltq.fetch.FetchTimes.LATE_NANOS;
 
-import io.ltq.fetch.BacklogExtent;
 import io.ltq.fetch.RunningClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,11 +49,6 @@ final class PoolQuota implements SendQuota {
         }
         backlogNanos = waitNanos;
         window.setBacklogNanos(waitNanos);
-    }
-
-    @Override
-    public boolean isBacklogWidespread() {
-        return pool.client.resources.getBacklogExtent() == BacklogExtent.WIDESPREAD;
     }
 
     /** Returns how many requests the pool may still write before its background requests must wait. */

@@ -10,7 +10,4 @@ public interface SendQuota {
 
     /** Reports, on each tick, for how long requests wait for this quota; 0 after the last of them. */
     void recordBacklog(long waitNanos);
-
-    /** Returns whether most of this process's servers have a backlog, so that admission refuses queries. */
-    boolean isBacklogWidespread();
 }

@@ -51,17 +51,6 @@ final class LoadShedder {
         }
     }
 
-    /** Skips the waiters of {@code request} that exceed their server's capacity, and returns whether none remains. */
-    boolean tryShedForServer(PodRequest request, ServerBacklog backlog) {
-        long nowNanos = clock.getMonotonicNanos();
-        if (backlog.isLate()) {
-            request.removeWaiters(
-                    waiter -> backlog.overload.reviewWaiter(waiter, nowNanos) && !backlog.isWidespread(),
-                    outcomes::skipForServerOverload);
-        }
-        return !request.hasWaiters();
-    }
-
     /** Sheds the excess of {@code queue} if a review is due, and returns when the next one is. */
     long reviewQueue(Pod pod, PodQueue queue) {
         long nowNanos = clock.getNanos();

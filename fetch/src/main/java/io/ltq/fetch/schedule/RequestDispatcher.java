@@ -19,7 +19,7 @@ final class RequestDispatcher {
 
     private static final int HALF_PERMIT_COUNT = SendAuthority.POD_PERMIT_COUNT / 2;
 
-    /** How often a pod that waits for its server is examined, for closed sessions, a change of owner and overdue waiters. */
+    /** How often a pod that waits for its server is examined, for closed sessions and a change of owner. */
     private static final long BACKLOG_REVIEW_NANOS = 2 * QUEUE_REVIEW_NANOS;
 
     private final SchedulerHost host;
@@ -193,9 +193,6 @@ final class RequestDispatcher {
                 }
                 ServerBacklog backlog = backlogs.findBacklog(pod);
                 if (backlog != null && yielding.isNeeded() && !backlog.tryTakeTurn(yielding, nowNanos)) {
-                    if (shedder.tryShedForServer(yielding, backlog)) {
-                        continue;
-                    }
                     return nowNanos + BACKLOG_REVIEW_NANOS;
                 }
             }

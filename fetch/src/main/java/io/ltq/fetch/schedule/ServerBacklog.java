@@ -1,7 +1,5 @@
 package io.ltq.fetch.schedule;
 
-import static io.ltq.fetch.FetchTimes.LATE_NANOS;
-import static io.ltq.fetch.FetchTimes.MAX_TICK_NANOS;
 import static java.util.Comparator.comparingLong;
 
 import io.ltq.fetch.http.SendQuota;
@@ -19,8 +17,6 @@ final class ServerBacklog {
     /** A pod's position. It is valid while it is the pod's {@link Pod#backlogEntry}. */
     record Entry(Pod pod, long promotionNanos, long addedNanos, boolean isPromotable) {}
 
-    final ServerOverload overload = new ServerOverload();
-
     private final SendQuota quota;
     private final PriorityQueue<Entry> entries = new PriorityQueue<>(comparingLong(Entry::promotionNanos));
 
@@ -28,7 +24,6 @@ final class ServerBacklog {
     private long waitNanos;
 
     private long lastReportNanos;
-    private boolean widespread;
 
     ServerBacklog(SendQuota quota) {
         this.quota = quota;
@@ -65,24 +60,12 @@ final class ServerBacklog {
         waitNanos = Math.max(
                 first != null && first.isPromotable() ? nowNanos - first.addedNanos() : 0,
                 waitNanos - (nowNanos - lastReportNanos));
-        if (isLate() && nowNanos / MAX_TICK_NANOS != lastReportNanos / MAX_TICK_NANOS) {
-            widespread = quota.isBacklogWidespread();
-        }
         lastReportNanos = nowNanos;
         quota.recordBacklog(first == null ? 0 : waitNanos);
     }
 
     boolean isEmpty() {
         return peekEntry() == null;
-    }
-
-    /** Returns whether pods wait for so long that requests which have waited for permits are not mistaken for overdue. */
-    boolean isLate() {
-        return waitNanos >= LATE_NANOS;
-    }
-
-    boolean isWidespread() {
-        return widespread;
     }
 
     @SuppressWarnings("ReferenceEquality") // A replaced entry may have the same components.

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ServerBacklog} of each server that has recently exhausted its quota. Confined to the scheduler's event loop. */
+/** The {@link ServerBacklog} of each server that has exhausted its quota. Confined to the scheduler's event loop. */
 final class ServerBacklogs {
     private final SchedulerHost host;
     private final RunningClock clock;
@@ -44,8 +44,6 @@ final class ServerBacklogs {
             }
             backlog.reportWait(clock.getNanos());
         }
-        backlogsByQuota
-                .values()
-                .removeIf(backlog -> backlog.isEmpty() && !backlog.overload.isInEpisode(clock.getMonotonicNanos()));
+        backlogsByQuota.values().removeIf(ServerBacklog::isEmpty);
     }
 }

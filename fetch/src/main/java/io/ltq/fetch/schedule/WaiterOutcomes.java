@@ -21,9 +21,6 @@ final class WaiterOutcomes {
     private static final FetchResult REJECTION =
             ResponseInterpreter.describeStatus(Reason.CREDENTIAL_REJECTED, HttpResponseStatus.UNAUTHORIZED.code());
 
-    private static final FetchResult SERVER_OVERLOAD =
-            new FetchResult.Missed(Reason.POD_RATE_LIMIT, 0, "The pod's server has more demand than it can read");
-
     private static final int MAX_RETRY_COUNT = 3;
 
     private final SchedulerHost host;
@@ -65,12 +62,6 @@ final class WaiterOutcomes {
                 reason == Reason.POD_RATE_LIMIT ? FetchCounter.SKIPPED_RATE_LIMIT : FetchCounter.SKIPPED_UNAVAILABLE,
                 1);
         completeWaiter(waiter, new FetchResult.Missed(reason, 0));
-    }
-
-    void skipForServerOverload(Waiter waiter) {
-        counters.addCount(FetchCounter.SKIPPED_RATE_LIMIT, 1);
-        counters.addCount(FetchCounter.SKIPPED_SERVER_OVERLOAD, 1);
-        completeWaiter(waiter, SERVER_OVERLOAD);
     }
 
     /** Servers hide private documents behind 404 as well as 401 and 403. */

@@ -2,7 +2,6 @@ package io.ltq.fetch.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.ltq.api.Reason;
 import io.ltq.engine.spi.FetchPriority;
 import io.ltq.fetch.http.SendQuota;
 import io.ltq.fetch.schedule.SimulatedPods.Arrival;
@@ -10,7 +9,6 @@ import io.ltq.fetch.schedule.SimulatedPods.Demand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +17,6 @@ class ServerBacklogTest {
     private final SimulatedPods pods = new SimulatedPods(1, Duration.ZERO);
     private long allowedCount;
     private long reportedWaitNanos;
-    private boolean widespread;
     private int podCount;
 
     ServerBacklogTest() {
@@ -32,11 +29,6 @@ class ServerBacklogTest {
             @Override
             public void recordBacklog(long waitNanos) {
                 reportedWaitNanos = waitNanos;
-            }
-
-            @Override
-            public boolean isBacklogWidespread() {
-                return widespread;
             }
         };
     }
@@ -108,43 +100,19 @@ class ServerBacklogTest {
     }
 
     @Test
-    void skipsOnlyTheExcessOfSustainedOverloadAndReadsAllAfterIt() {
-        offerQueries(30, index -> "user" + index, 400);
+    void skipsNothingUnderSustainedOverload() {
+        // The server takes 400 of 500 requests a second, so the last request waits for 7.5 s.
+        List<Demand> demands = offerQueries(30, 400);
+        runServer(9000, 400);
 
-        List<Demand> overloaded = offerQueries(30, index -> "user" + index, 400);
-        offerQueries(5, index -> "user" + index, 1000);
-        List<Demand> recovered = offerQueries(5, index -> "user" + index, 1000);
-        runServer(1000, 1000);
-
-        assertThat(overloaded).allMatch(demand -> demand.isRead() || demand.getReason() == Reason.POD_RATE_LIMIT);
-        assertThat(overloaded).allMatch(demand -> demand.getWaitMs() < 3200);
-        // The server takes 400 of 500 requests a second.
-        assertThat(overloaded.stream().filter(Demand::isRead).count()).isGreaterThanOrEqualTo(30 * 400);
-        assertThat(recovered).allMatch(Demand::isRead);
+        assertThat(demands).allMatch(Demand::isRead);
     }
 
     @Test
     void skipsNothingAfterPauseOrBurst() {
-        List<Demand> demands = offerQueries(4, index -> "user" + index, 0);
-        demands.addAll(offerQueries(10, index -> "user" + index, 1000));
+        List<Demand> demands = offerQueries(4, 0);
+        demands.addAll(offerQueries(10, 1000));
         runServer(1000, 1000);
-
-        assertThat(demands).allMatch(Demand::isRead);
-    }
-
-    @Test
-    void skipsNothingForLoadOfFewUsers() {
-        List<Demand> demands = offerQueries(30, index -> "user" + index % 3, 400);
-        runServer(9000, 400);
-
-        assertThat(demands).allMatch(Demand::isRead);
-    }
-
-    @Test
-    void skipsNothingWhileAdmissionRefusesQueriesForTheBacklog() {
-        widespread = true;
-        List<Demand> demands = offerQueries(30, index -> "user" + index, 400);
-        runServer(9000, 400);
 
         assertThat(demands).allMatch(Demand::isRead);
     }
@@ -157,13 +125,13 @@ class ServerBacklogTest {
         return demand;
     }
 
-    /** Offers five queries a second, each for a document in each of 100 new pods. */
-    private List<Demand> offerQueries(int durationSeconds, IntFunction<String> userByIndex, int serverRate) {
+    /** Offers five queries a second, each by another user and for a document in each of 100 new pods. */
+    private List<Demand> offerQueries(int durationSeconds, int serverRate) {
         pods.priority = FetchPriority.BACKGROUND;
         List<Demand> demands = new ArrayList<>();
         for (int index = 0; index < 5 * durationSeconds; index++) {
             demands.addAll(pods.requestDocuments(
-                    userByIndex.apply(index),
+                    "user" + index,
                     IntStream.range(0, 100)
                             .mapToObj(document -> "/pod" + podCount++ + "/doc")
                             .toList()));
