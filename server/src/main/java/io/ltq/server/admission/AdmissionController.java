@@ -270,6 +270,7 @@ public final class AdmissionController implements AutoCloseable {
                 intervalSeconds,
                 machine.cpuUtilization().applyAsDouble(intervalSeconds),
                 queues.sampleQueues(intervalSeconds),
+                queues.computeOwnerDelaySeconds(),
                 sources.memoryUtilization().getAsDouble(),
                 sources.poolDelayedQueryCount().getAsInt(),
                 sources.backlogExtent().get() != BacklogExtent.NONE,

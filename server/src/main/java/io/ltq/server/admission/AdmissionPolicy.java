@@ -42,7 +42,7 @@ final class AdmissionPolicy {
     private static final double MAX_MEMORY_UTILIZATION = 0.9;
     private static final double MAX_BACKGROUND_MEMORY_UTILIZATION = 0.5;
 
-    /** A failover makes fewer queries than this overdue, and only for seconds. */
+    /** With this share of its queries {@link Ticket#isOverdue overdue}, a node accepts no more. */
     private static final double MAX_OVERDUE_SHARE = 0.25;
 
     /** A forwarded stream costs CPU and depends on two nodes, so a peer's pressure must be lower by this much. */
@@ -162,8 +162,9 @@ final class AdmissionPolicy {
     /** The one query of a new template that is foreground, so that the template is measured at any load. */
     private @Nullable Ticket probe;
 
-    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, false, 0);
+    private LoadSample sample = new LoadSample(0, 0, 0, 0, 0, 0, false, 0);
     private int nodeCount = 1;
+    private double secondsSincePeerLoss = Ticket.MAX_FAILOVER_SECONDS;
 
     /** The mean rate that the peers leave unused while the cluster has no foreground work, else 0. */
     private double idlePeerRate;
@@ -273,12 +274,14 @@ final class AdmissionPolicy {
         intervalThrottledWork = 0;
         finishedRate.addSample(intervalFinishedWork / seconds, seconds);
         intervalFinishedWork = 0;
-        lastingDelay.recordSample(seconds, sample.delaySeconds());
+        lastingDelay.recordSample(seconds, sample.ownerDelaySeconds());
         recordComputation();
         boolean isSaturated =
                 sample.utilization() >= SATURATED_UTILIZATION || sample.delaySeconds() >= getTargetDelaySeconds();
+        secondsSincePeerLoss = peerReports.size() < nodeCount - 1 ? 0 : secondsSincePeerLoss + seconds;
         for (Ticket ticket : inFlight.getTickets()) {
             ticket.ageSeconds += seconds;
+            ticket.failoverSeconds += secondsSincePeerLoss < Ticket.MAX_FAILOVER_SECONDS ? seconds : 0;
             ticket.unsaturatedSeconds += isSaturated ? 0 : seconds;
         }
         List<LoadReport> reports =

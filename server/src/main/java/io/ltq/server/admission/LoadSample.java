@@ -5,6 +5,7 @@ package io.ltq.server.admission;
  *
  * @param utilization the used share of the CPU available to this node
  * @param delaySeconds the standing delay of the longest queue
+ * @param ownerDelaySeconds see {@link QueueMonitor#computeOwnerDelaySeconds}
  * @param memoryUtilization the used share of the memory for running queries
  * @param poolDelayedQueryCount see {@link LoadSources#poolDelayedQueryCount}
  * @param hasPoolBacklog whether {@link LoadSources#backlogExtent} reports any backlog
@@ -14,6 +15,7 @@ record LoadSample(
         double intervalSeconds,
         double utilization,
         double delaySeconds,
+        double ownerDelaySeconds,
         double memoryUtilization,
         int poolDelayedQueryCount,
         boolean hasPoolBacklog,

@@ -28,6 +28,14 @@ final class QueueMonitor {
      */
     private static final double SECONDS_PER_QUERY_AWAITING_PARSER = WorkWindow.TARGET_DELAY_SECONDS / 2;
 
+    private static final String REQUEST_QUEUE = "requests";
+
+    /**
+     * A loop that is short of time defers background requests first, and only the end of a query waits for those. At this
+     * weight a single node limits the cluster once they wait for over 2 s. See journal/admission-single-node.md.
+     */
+    private static final double OWNER_REQUEST_WEIGHT = 1.0 / 3;
+
     private record Queue(DoubleSupplier sampler, DelayFilter filter) {}
 
     private static final class QueryLoop {
@@ -80,7 +88,7 @@ final class QueueMonitor {
                 () -> Medians.computeLowerMedian(
                                 sources.peerLoads().get().values().stream().mapToDouble(PeerLoad::queueingDelayNanos))
                         / 1e9);
-        addQueue("requests", () -> sources.backlogDelayNanos().getAsLong() / 1e9);
+        addQueue(REQUEST_QUEUE, () -> sources.backlogDelayNanos().getAsLong() / 1e9);
         parserWaitSampledAtNanos = nanoClock.getAsLong();
         addQueue(
                 "bodies", () -> sampleBodyDelaySeconds(sources.parserWaitNanos().getAsLong()));
@@ -103,6 +111,15 @@ final class QueueMonitor {
         queryLoops.forEach(
                 loop -> loop.recentQueryCount *= Math.exp(-intervalSeconds / AdmissionPolicy.FLIGHT_SECONDS));
         return maxDelaySeconds;
+    }
+
+    /** Returns the standing delay by which this node, if it alone has one, holds up the queries of all nodes. */
+    synchronized double computeOwnerDelaySeconds() {
+        return queues.entrySet().stream()
+                .mapToDouble(entry -> entry.getValue().filter().getDelaySeconds()
+                        * (entry.getKey().equals(REQUEST_QUEUE) ? OWNER_REQUEST_WEIGHT : 1))
+                .max()
+                .orElseThrow();
     }
 
     /** Returns the mean number of queries whose bodies waited for a thread in the latest sampling interval. */

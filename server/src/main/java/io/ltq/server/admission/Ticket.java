@@ -5,6 +5,9 @@ final class Ticket {
     /** Half the default {@code maxDocuments}: above the largest homepage, and below a query through a hub. */
     static final int MAX_ORDINARY_WORK = 25_000;
 
+    /** The loss of a node can delay every running query by this much, which says nothing about the load after it. */
+    static final double MAX_FAILOVER_SECONDS = 8;
+
     final Submission submission;
     final QueryTemplate template;
     final QueryTemplate.Cost expectedCost;
@@ -14,6 +17,9 @@ final class Ticket {
 
     /** The part of {@link #ageSeconds} in which the node had spare CPU and no standing queue. */
     double unsaturatedSeconds;
+
+    /** The part of {@link #ageSeconds} that was within {@link #MAX_FAILOVER_SECONDS} of the loss of a peer. */
+    double failoverSeconds;
 
     /** The work that the query is expected to cause in all. */
     private volatile double expectedWork;
@@ -81,12 +87,12 @@ final class Ticket {
         return urlCount > (isVeryLarge() ? QueryTemplate.FAN_OUT_URL_COUNT : MAX_ORDINARY_WORK);
     }
 
-    /** Returns whether an ordinary query has outlived its timeout, which only the engine's delays can cause. */
+    /** Returns whether an ordinary query has outlived its timeout by more than a failover, which only the engine's delays can cause. */
     boolean isOverdue() {
         return !isVeryLarge()
                 && !isComputeBound()
                 && !submission.isBatch()
-                && ageSeconds > 1 + submission.timeoutMs() / 1e3;
+                && ageSeconds - Math.min(failoverSeconds, MAX_FAILOVER_SECONDS) > 1 + submission.timeoutMs() / 1e3;
     }
 
     /** A large cost may be that of skipped URLs, which {@code maxDocuments} does not bound. Nor does it bound prefetches. */

@@ -60,13 +60,13 @@ class AdmissionPolicyTest {
         float initialSize = policy.createReport().windowSize();
         LoadReport report = new LoadReport(0, 0, 0, 0, Float.MAX_VALUE, 1, LoadReport.Load.NONE, LoadReport.Load.NONE);
         IntStream.range(0, 1_000)
-                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, false, 0), List.of(report)));
+                .forEach(index -> policy.recordSample(new LoadSample(0.1, 0.1, 0, 0, 0, 0, false, 0), List.of(report)));
         assertThat(policy.createReport().windowSize()).isLessThan(100 * initialSize);
     }
 
     @Test
     void reportsValidLoadAfterEmptyInterval() {
-        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, false, 0), List.of());
+        policy.recordSample(new LoadSample(0, Double.NaN, 0, 0, 0, 0, false, 0), List.of());
         recordSample(0.1, 0, 0);
         assertThat(LoadReport.decodeBytes(policy.createReport().encodeBytes())).isNotNull();
     }
@@ -79,7 +79,7 @@ class AdmissionPolicyTest {
         IntStream.range(0, 5).forEach(index -> policy.admitQuery(createSubmission("alice")));
         assertThat(hasRoom(createSubmission("alice"))).isTrue();
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, true, 0), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, true, 0), List.of());
 
         assertThat(policy.findRefusal(createSubmission("alice"))).isEqualTo(Refusal.NO_SPARE_CAPACITY);
         assertThat(hasRoom(createSubmission("bob"))).isTrue();
@@ -194,7 +194,7 @@ class AdmissionPolicyTest {
             policy.recordUsage(tryAdmitQuery(user), new QueryUsage(8, 0, 0, 0.01));
         }
 
-        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, waitingCount), List.of());
+        policy.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, false, waitingCount), List.of());
 
         assertThat(policy.findRefusal(createSubmission("carol"))).isEqualTo(expectedRefusal);
     }
@@ -374,7 +374,7 @@ class AdmissionPolicyTest {
 
     @Test
     void lendsUnusedRateOfPeersToVeryLargeQueriesOnlyWithoutForegroundWork() {
-        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, false, 0);
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, 0, false, 0);
         AdmissionPolicy peer = new AdmissionPolicy(2, 1, 1);
         policy.recordSample(sample, List.of(peer.createReport()));
         assertThat(policy.getSpareRate()).isGreaterThan(1.99 * policy.getWindowRate());
@@ -400,9 +400,25 @@ class AdmissionPolicyTest {
         runQuery("first", QueryUsage.NONE);
         IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
 
-        policy.recordSample(new LoadSample(20, 0.1, 0, 0, poolDelayedQueryCount, false, 0), List.of());
+        policy.recordSample(new LoadSample(20, 0.1, 0, 0, 0, poolDelayedQueryCount, false, 0), List.of());
 
         assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"17, 1000,", "20, 1000, NODE_OVERLOADED", "20, 20, NODE_OVERLOADED"})
+    void excusesTheDelayOfOneFailoverHoweverOftenAPeerIsLost(
+            int seconds, int lossIntervalSteps, Refusal expectedRefusal) {
+        runQuery("first", QueryUsage.NONE);
+        IntStream.range(0, 20).forEach(index -> tryAdmitQuery("user-" + index));
+        LoadSample sample = new LoadSample(0.1, 0.1, 0, 0, 0, 0, false, 0);
+
+        for (int step = 0; step < 10 * seconds; step++) {
+            policy.recordSample(sample, step % lossIntervalSteps == 0 ? List.of(policy.createReport()) : List.of());
+        }
+
+        assertThat(policy.findGeneralRefusal(false)).isEqualTo(expectedRefusal);
+        assertThat(policy.hasRoomForTakeover()).isEqualTo(expectedRefusal == null);
     }
 
     @Test
@@ -411,7 +427,7 @@ class AdmissionPolicyTest {
         double initialRate = limited.getWindowRate();
 
         IntStream.range(0, 100)
-                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, false, 0), List.of()));
+                .forEach(index -> limited.recordSample(new LoadSample(0.1, 0.5, 0, 0, 0, 0, false, 0), List.of()));
 
         assertThat(limited.getWindowRate()).isLessThan(initialRate / 2);
     }
@@ -530,7 +546,9 @@ class AdmissionPolicyTest {
     }
 
     private void recordSample(double utilization, double delaySeconds, double memoryUtilization) {
-        policy.recordSample(new LoadSample(0.1, utilization, delaySeconds, memoryUtilization, 0, false, 0), List.of());
+        policy.recordSample(
+                new LoadSample(0.1, utilization, delaySeconds, delaySeconds, memoryUtilization, 0, false, 0),
+                List.of());
     }
 
     private static Submission createSubmission(String user) {

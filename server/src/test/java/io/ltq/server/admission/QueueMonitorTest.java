@@ -40,6 +40,7 @@ class QueueMonitorTest {
             Stream.generate(ManualLoop::new).limit(4).toList();
     private long nowNanos;
     private final ManualLoop parsers = new ManualLoop();
+    private long backlogDelayNanos;
     private long parserWaitNanos;
     private Map<Member, PeerLoad> peerLoads = Map.of();
     private BacklogExtent backlogExtent = BacklogExtent.NONE;
@@ -48,7 +49,7 @@ class QueueMonitorTest {
                     loops,
                     Map.of("parsers", List.of(parsers)),
                     () -> peerLoads,
-                    () -> 0,
+                    () -> backlogDelayNanos,
                     () -> parserWaitNanos,
                     () -> backlogExtent,
                     () -> 0,
@@ -58,6 +59,18 @@ class QueueMonitorTest {
     @Test
     void startsSimultaneousQueriesOnDifferentLoops() {
         assertThat(selectLoops(4)).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void limitsOtherNodesOnlyOnceDeferredRequestsWaitThreeTimesAsLongAsOtherWork() {
+        backlogDelayNanos = TimeUnit.MILLISECONDS.toNanos(400);
+        IntStream.range(0, 9).forEach(sample -> monitor.sampleQueues(0.1));
+        assertThat(monitor.sampleQueues(0.1)).isGreaterThan(AdmissionPolicy.MAX_DELAY_SECONDS);
+        assertThat(monitor.computeOwnerDelaySeconds()).isLessThan(WorkWindow.MAX_NODE_DELAY_SECONDS);
+
+        backlogDelayNanos = TimeUnit.MILLISECONDS.toNanos(500);
+        IntStream.range(0, 10).forEach(sample -> monitor.sampleQueues(0.1));
+        assertThat(monitor.computeOwnerDelaySeconds()).isGreaterThan(WorkWindow.MAX_NODE_DELAY_SECONDS);
     }
 
     @Test

@@ -96,7 +96,16 @@ final class SimulatedNode {
                 + random.nextDouble(0.5, 1.5) * TASK_SECONDS * utilization / Math.max(0.1, 1 - utilization);
         delayFilter.addSample(delaySeconds);
         policy.recordSample(
-                new LoadSample(STEP_SECONDS, utilization, delayFilter.getDelaySeconds(), 0, 0, false, 0), peerReports);
+                new LoadSample(
+                        STEP_SECONDS,
+                        utilization,
+                        delayFilter.getDelaySeconds(),
+                        delayFilter.getDelaySeconds(),
+                        0,
+                        0,
+                        false,
+                        0),
+                peerReports);
         receivedReport = sentReport;
         if (stepCount++ % 2 == 0) {
             sentReport = policy.createReport();
