@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.ltq</groupId>
     <artifactId>ltq-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ltq-api</artifactId>
   <description>Request, event and manifest types, and the Java client</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.ltq</groupId>
     <artifactId>ltq-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>ltq-cli</artifactId>
   <description>Commands and the local cluster launcher</description>
@@ -35,6 +35,33 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <!-- lib/* is the class path, on which the jars of an earlier version could shadow the current ones. -->
+          <execution>
+            <id>delete-jars-of-other-versions</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/lib</directory>
+                  <includes>
+                    <include>ltq-*.jar</include>
+                  </includes>
+                  <excludes>
+                    <exclude>ltq-*-${project.version}.jar</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

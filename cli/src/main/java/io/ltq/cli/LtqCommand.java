@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "ltq",
         description = "Answer SPARQL queries by following links between documents.",
-        version = "ltq 0.3.0",
+        version = "ltq 0.4.0",
         mixinStandardHelpOptions = true,
         sortOptions = false,
         abbreviateSynopsis = true,
