@@ -18,4 +18,8 @@ A format 1 query without an owner is readable by its id, as it was.
 
 **Cost.** Queries that span an upgrade are partial, and stop streaming. 0.2.0 cannot read format 3.
 
+**Again in 0.4.0.** Format 4 first counted the logs of 0.3.0 as current, because it only added tags. The rules then began to follow
+[the next page](paged-container.md), a link that no pin of 0.3.0 holds, so such a query could end `complete` with the first page alone. Found by reading.
+Every earlier version is outdated again. Test: `OutdatedLogTest.endsPartialBecausePinsMayLackLinks` with version 3.
+
 **Tests.** `OutdatedLogTest`, `ReleasedDataTest`.

@@ -2,11 +2,8 @@ package io.ltq.engine.record;
 
 /** The version and the item tags of the log format. A change to any layout requires a new version, and so does a change to the triples that a rule needs, or to the values or the order of rows. */
 final class RecordFormat {
-    /** Versions 2 and 4 only add tags, URL codings and JSON fields, and version 3 only changes rules, so one reader decodes all. */
+    /** Later versions only add tags, URL codings and JSON fields, or change rules, so one reader decodes all. */
     static final int VERSION = 4;
-
-    /** The first version whose rows and pins follow this release's rules. */
-    static final int RULES_VERSION = 3;
 
     static final int REQUEST = 1;
     static final int RESUME = 2;

@@ -87,7 +87,7 @@ public final class RecordReader {
         OutcomeCodec outcomeCodec = new OutcomeCodec();
         while (input.hasRemaining()) {
             int tag = input.readUnsignedInt();
-            isOutdated |= version < RecordFormat.RULES_VERSION && (tag == RecordFormat.ROW || tag == RecordFormat.PIN);
+            isOutdated |= version < RecordFormat.VERSION && (tag == RecordFormat.ROW || tag == RecordFormat.PIN);
             readItem(tag, input, outcomeCodec);
         }
     }

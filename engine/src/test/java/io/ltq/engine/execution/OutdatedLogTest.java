@@ -39,7 +39,7 @@ class OutdatedLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {1, 2})
+    @ValueSource(bytes = {1, 2, 3})
     void endsPartialBecausePinsMayLackLinks(byte version) {
         QueryRequest.Builder request = Simulation.createRequest(NAMES_QUERY);
 
