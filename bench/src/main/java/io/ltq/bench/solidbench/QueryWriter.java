@@ -21,7 +21,7 @@ final class QueryWriter {
             Pattern.compile("interactive-((discover|short|complex)-\\d+)\\.sparql");
     private static final String DATE = "\"2010-10-01T00:00:00Z\"^^xsd:dateTime";
     private static final Map<String, Map<String, String>> LITERALS_BY_TEMPLATE = Map.of(
-            "complex-1", Map.of("?firstName", "\"John\""),
+            "complex-1", Map.of("$firstName", "\"John\""),
             "complex-2", Map.of("?maxDate", DATE),
             "complex-3",
                     Map.of(
@@ -59,7 +59,9 @@ final class QueryWriter {
             for (Map.Entry<String, String> template : templatesByName.entrySet()) {
                 Files.writeString(
                         directory.resolve(template.getKey() + ".rq"),
-                        substituteVariables(template.getValue(), selectParameters(template.getKey(), person)));
+                        substituteVariables(
+                                substituteLiterals(template.getKey(), template.getValue()),
+                                selectIris(template.getKey(), person)));
             }
         }
         return templatesByName.size() * Fragmentation.values().length;
@@ -106,16 +108,15 @@ final class QueryWriter {
                 .toList();
     }
 
-    private Map<String, String> selectParameters(String templateName, Node person) {
-        Map<String, String> termsByVariable = new HashMap<>(LITERALS_BY_TEMPLATE.getOrDefault(templateName, Map.of()));
+    private Map<String, String> selectIris(String templateName, Node person) {
         if (templateName.matches("short-[4-7]")) {
-            termsByVariable.put(
-                    "?message", formatIri(listMessagesWithOwnReply(person).get(0)));
-        } else {
-            termsByVariable.put(
-                    templateName.matches("short-3|complex-.*") ? "?rootPerson" : "?person", formatIri(person));
+            return Map.of("?message", formatIri(listMessagesWithOwnReply(person).get(0)));
         }
-        return termsByVariable;
+        return Map.of(templateName.matches("short-3|complex-.*") ? "?rootPerson" : "?person", formatIri(person));
+    }
+
+    static String substituteLiterals(String templateName, String template) {
+        return substituteVariables(template, LITERALS_BY_TEMPLATE.getOrDefault(templateName, Map.of()));
     }
 
     private String formatIri(Node resource) {
