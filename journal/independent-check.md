@@ -311,7 +311,7 @@ A model that wrote none of the changes ran real processes, four nodes each time,
 | cba3e0e6, sharing off | History check, subdomains, 375 queries | 8 | No violation |
 | 711e3afb; cba3e0e6, sharing off | `faults-concurrent-keys`, 2,261 and 621 keys | 10 and 5 | No key started two queries |
 | bd93d303 | `ltq bench --verify`, 2.1 million pod requests | 6 | Verified |
-| 0d1cb918 | The same with one slow origin | 6 | [A recovered pod was skipped](bugs/recovered-pod-skipped.md); open |
+| 0d1cb918 | The same with one slow origin | 6 | [A recovered pod was skipped](bugs/recovered-pod-skipped.md); since fixed |
 
 **The verification of hosts broke the pod limit.** Its control requests take no permit, and a server that selects pods by their paths passes them to a pod. Without them, eleven arrivals spanned at least 1,005 ms in both runs.
 A server that answers unknown hosts from its first pod gave that pod 100 requests a second, where 0.3.0 sent none: `providers-fallback-pod-over-limit`. The Java tests could not see this,

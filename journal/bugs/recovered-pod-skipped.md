@@ -1,9 +1,10 @@
-# A recovered pod was skipped amid node faults
+# A recovered pod was skipped when it returned to a former owner
 
-Open. It was seen once, at 0d1cb918, and neither its cause nor its age is known. No test shows it.
-
-- **Load:** `ltq bench --rate 2 --warmup 10 --duration 130 --sample 150 --verify` on four nodes, with 20,000 pods at 16 origins, on cores that other work shared.
-- **Faults:** from about second 30, `/slowdown` limited the first origin to 400 requests a second. Three pauses of 900 ms, a crash with a restart, a pause of 6 s and a drain followed.
-- **Got:** nine entries in 145 verified answers had no cause at their pod. One query, which spanned the pause of 6 s, listed five documents of one pod as `pod_unavailable`.
-  That pod was at another origin, and had recovered from a stall 69 s before the query began. The other entries were not examined. All other checks passed.
-- **Control:** at bd93d303, the same node faults without the slowdown gave no violation in 102 answers. The two runs differ in both code and load.
+- **Found by** `ltq bench --verify` at 0d1cb918, on four nodes with a slow origin, pauses, a crash and a drain. The origins were not direct.
+- **Symptom:** three of 145 verified answers listed 4-5 documents of one working pod each as `pod_unavailable`.
+- **What the record shows:** all three queries spanned a node's removal. Each pod had stalled in the run's first minute, had been requested then by queries that began within a second of each other, and had been read
+  repeatedly since. The record has no owners, so the move of those pods during their stall is an inference. The slow origin was a wrong guess.
+- **Cause:** requests that hang [keep their permits](stalled-backend-behind-proxy.md) until their origin answers a later one. A node that loses its pods at that origin sends no later one, so the silence grew
+  for up to two minutes. When the next owner failed, the pod came back with three permits, which the hung requests filled. That counted as a blocked pod with a long silence, and its waiters were skipped at once.
+- **Fix:** the silence restarts while the node has at most half of the pod's permits, as it does after a pause of the node. The permits stay held, so the pod limit is unaffected.
+- **Test:** `RouteFaultTest.skipsNoPodForRequestsThatHungBeforeAnotherNodeOwnedIt`, which got `pod_unavailable` before. The run on four nodes was not repeated.

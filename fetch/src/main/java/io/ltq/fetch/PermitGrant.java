@@ -26,6 +26,11 @@ public record PermitGrant(int permitCount, int maxInTransitCount) {
         return INSTANCES[permitCount * VALUE_COUNT + maxInTransitCount];
     }
 
+    /** Returns whether this is over half of the permits, which an owner has except during a change of owner. */
+    public boolean hasMostPermits() {
+        return permitCount > POD_PERMIT_COUNT / 2;
+    }
+
     public PermitGrant limitPermits(int maxPermitCount) {
         return of(Math.min(permitCount, maxPermitCount), maxInTransitCount);
     }

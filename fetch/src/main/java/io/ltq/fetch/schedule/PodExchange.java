@@ -32,6 +32,9 @@ final class PodExchange implements Exchange {
     /** Whether the server's process has read the request while it was {@link #unanswered}. */
     boolean readWhileUnanswered;
 
+    /** When this process last had at most half of the pod's permits while the request was {@link #unanswered}; 0 if never. */
+    long lastPermitShortageNanos;
+
     long latestArrivalNanos;
     UndiscoveredOrigin.@Nullable Arrival undiscoveredArrival;
 
@@ -206,8 +209,9 @@ final class PodExchange implements Exchange {
 
     @Override
     public void onBackendSilence(long silenceNanos) {
-        if (handlers.gate().isBlockedByUnanswered(request)) {
-            handlers.stragglers().recordServerSilence(request.pod, silenceNanos);
+        long blockingNanos = handlers.gate().measureBlockingSilenceNanos(this, silenceNanos);
+        if (blockingNanos > 0) {
+            handlers.stragglers().recordServerSilence(request.pod, blockingNanos);
         }
     }
 

@@ -255,7 +255,7 @@ final class RequestDispatcher {
     /** Returns whether {@code queue} waits because of a change of owner, rather than for the pod limit or the pacer. */
     private boolean isHeldUpByGrant(Pod pod, PodQueue queue, PermitGrant grant) {
         long nowNanos = clock.getNanos();
-        if (grant.permitCount() <= HALF_PERMIT_COUNT) {
+        if (!grant.hasMostPermits()) {
             return queue.hasForegroundRequests() || pod.limiter.getFreeCount(grant, nowNanos) <= 0;
         }
         return isHandingOver(grant)

@@ -120,9 +120,20 @@ final class WriteGate {
         wheel.schedulePod(exchange.request.pod, clock.getNanos());
     }
 
-    /** Returns whether the pod of {@code request} can get no request until its origin answers or its next probe is due. */
-    boolean isBlockedByUnanswered(PodRequest request) {
-        return request.pod.limiter.isBlockedByUnanswered(permits.getGrant(request.location), clock.getNanos());
+    /**
+     * Returns the part of the backend's {@code silenceNanos} that counts against the pod of the unanswered {@code exchange}: 0
+     * unless the pod can get no request until its origin answers or its next probe is due. A change of owner restarts the
+     * silence, because this process may have had no permit for a request that would have ended it.
+     */
+    long measureBlockingSilenceNanos(PodExchange exchange, long silenceNanos) {
+        long nowNanos = clock.getNanos();
+        PermitGrant grant = permits.getGrant(exchange.request.location);
+        if (!grant.hasMostPermits()) {
+            exchange.lastPermitShortageNanos = nowNanos;
+        }
+        return exchange.request.pod.limiter.isBlockedByUnanswered(grant, nowNanos)
+                ? Math.min(silenceNanos, nowNanos - exchange.lastPermitShortageNanos)
+                : 0;
     }
 
     /** Ends an exchange that was not written, and schedules its waiters again. */

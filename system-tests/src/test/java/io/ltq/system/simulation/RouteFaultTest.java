@@ -201,6 +201,29 @@ class RouteFaultTest {
         assertAllAnswered();
     }
 
+    /** While another node owns the pod, this one sends no request whose response would release the hung ones' permits. */
+    @Test
+    void skipsNoPodForRequestsThatHungBeforeAnotherNodeOwnedIt() {
+        grant = new PermitGrant(10, 7);
+        PodFetcher fetcher = startFetcher(true);
+        server.hangRequests(ofSeconds(1));
+        for (int index = 0; index < 5; index++) {
+            requestDocument(fetcher, "hung" + index);
+        }
+        simulation.runFor(ofMillis(500));
+        grant = PermitGrant.NONE;
+        simulation.runFor(ofSeconds(60));
+        results.clear();
+
+        // The other node has failed, and its requests in transit keep 7 permits until their arrival bound.
+        grant = new PermitGrant(3, 7);
+        requestDocument(fetcher, "document");
+        simulation.runFor(ofSeconds(4));
+        grant = new PermitGrant(9, 7);
+
+        assertAllAnswered();
+    }
+
     /** The server repeats the first response until 12.8 s, and sends nothing else before that is acknowledged. */
     @Test
     void repeatsHttp1RequestThatFollowsAnAcknowledgementLostInAnOutage() {
@@ -299,6 +322,24 @@ class RouteFaultTest {
         assertAllAnswered();
         simulation.runUntil(large::isDone);
         assertThat(large.join()).isInstanceOf(FetchResult.Fetched.class);
+    }
+
+    /**
+     * An expected failure, which asserts the wrong result of an open bug: the server works, so the result should be
+     * {@code Fetched}. No other connection shows the loss. See journal/bugs/timeouts-after-route-change.md.
+     */
+    @Test
+    void timesOutBodyThatWasCutByALossThatNoConnectionNoticed() {
+        requestDocument(startFetcher(false), "large");
+        simulation.runUntil(() -> arrivedPaths.contains("/pod/large"));
+
+        network.dropPackets(path -> path.source().equals(nodeHost), ofSeconds(2));
+
+        simulation.runUntil(results.get(0)::isDone);
+        assertThat(results.get(0))
+                .as("if the body is now read, expect that here and remove the entry in docs/known-issues.md")
+                .isCompletedWithValue(
+                        new FetchResult.Missed(Reason.TIMEOUT, 0, "No complete body within fetchTimeoutMs=3000"));
     }
 
     /** The silence begins with the attempt for the second request. TCP repeats no SYN between the loss's end and the third's timeout. */
