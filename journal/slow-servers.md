@@ -61,7 +61,7 @@ Each row is one run. Coverage is that of 7-10 manifests. No pod received more th
 It bought time with coverage, and needed an exception to promise 5. On [sixty machines](where-the-time-goes-shared-threads.md#why-the-last-ones-were-last) it was nearly all of the lost coverage.
 A request now waits for its server until its query's deadline, as in 0.3.0. The window and the backlog's order remain.
 
-The method is as above, with df5edb0a as the build that skips, at a load average of 90-115. Each row is one run.
+The method is as above, with df5edb0a as the build that skips, at a load average of 80-115. Each row is one run.
 
 | Case | Skipping | End: median and p99, s | p99 ratio: first result | 90% of rows | Coverage |
 | --- | --- | --- | --- | --- | --- |
@@ -73,9 +73,13 @@ The method is as above, with df5edb0a as the build that skips, at a load average
 | | Without | 6.13, 8.2 | 1.27 | 1.53 | 99.997% |
 | `overloaded`, 45 s | With | 6.27, 8.7 | 1.49 | 1.65 | **99.54%** |
 | | Without | **6.70,** 8.7 | 1.36 | 1.62 | **99.997%** |
+| `overloaded`, 100 s | With | **6.13,** 10.1 | 1.99 | 1.73 | 98.7% |
+| | Without | **10.05,** 10.2 | 2.54 | 1.97 | 98.5% |
 
 - Skipping took effect only in `overloaded`, so the other rows show the noise between two equal builds.
-- There it gave up 40 documents per query for 0.43 s of the median end. The gain in first results and rows came from the window and the order alone.
+- Under the short overload it gave up 40 documents per query for 0.43 s of the median end. First results and rows were no later without it.
+- **Under the long one, the median query now ends at its deadline,** and the excess is lost anyway: 75 documents per query as `deadline`, against 103 as `pod_rate_limit`.
+  Over all 206 queries, each read 8,118 documents against 8,091; the coverage of eight manifests points the other way.
 
 ## Whether ltq limited those origins
 At this scale it does not: before the change, too, a server with a fifth to spare caught up after each pause of 600 ms, and only one below its demand had a standing backlog.
