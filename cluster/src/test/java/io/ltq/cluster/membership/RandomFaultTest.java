@@ -54,7 +54,7 @@ class RandomFaultTest {
                 }));
     }
 
-    /** Before each fault, a whole round of samples shows random nodes as slow. */
+    /** Before each fault, three rounds of samples show random nodes as slow. */
     @Test
     void keepsPodLimitAndRecoversWithChangingShardTables() {
         long seedCount = Long.getLong("ltq.seedCount", 60);
@@ -70,7 +70,7 @@ class RandomFaultTest {
                                             0.7, simulation.getRandom().nextInt(3) == 0 ? 0.1 : 0.005)));
                     for (SimulatedNode node : cluster.listRunningNodes()) {
                         node.runTask(() -> {
-                            for (int count = 0; count <= ShardPlanner.SAMPLES_PER_ROUND; count++) {
+                            for (int count = 0; count <= 3 * ShardPlanner.SAMPLES_PER_ROUND; count++) {
                                 ShardBalancingTest.reportSample(node, loads);
                             }
                         });

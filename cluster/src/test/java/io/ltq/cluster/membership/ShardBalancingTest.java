@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class ShardBalancingTest {
     private static final int SLOW_INDEX = 2;
+    private static final int RESTARTED_INDEX = 3;
     private static final int NEW_INDEX = 5;
 
     private final SimulatedCluster cluster = new SimulatedCluster(1, 5, MembershipConfig.DEFAULT);
@@ -86,6 +88,58 @@ class ShardBalancingTest {
 
         reportLoads(40, index -> computeLoad(index, 1));
         assertThat(getSharePercent(NEW_INDEX)).isBetween(14, 18);
+    }
+
+    @Test
+    void restartedMemberTakesShardsInSteps() {
+        reportLoads(20, index -> computeLoad(index, index == SLOW_INDEX ? 2.5 : 1));
+        reportLoads(60, index -> computeLoad(index, 1));
+        MembershipProtocol leaving = cluster.getNode(RESTARTED_INDEX).getProtocol();
+        CompletableFuture<Void> left = leaving.handOverPods().thenCompose(drained -> leaving.leaveCluster());
+        cluster.getSimulation().runUntil(left::isDone);
+        cluster.getNode(RESTARTED_INDEX).kill();
+        reportLoads(20, index -> computeLoad(index, 1));
+        cluster.startNode(RESTARTED_INDEX, SimulatedCluster.POLICY);
+        cluster.runUntilSettled();
+        List<Integer> percents = new ArrayList<>();
+
+        for (int second = 0; second < 50; second++) {
+            percents.add(getSharePercent(RESTARTED_INDEX));
+            reportLoads(1, index -> computeLoad(index, 1));
+        }
+
+        assertThat(percents).isSorted();
+        assertThat(percents.subList(0, 15)).allMatch(percent -> percent <= 6);
+        assertThat(percents.get(30)).isBetween(11, 15);
+        assertThat(percents.get(49)).isBetween(18, 21);
+    }
+
+    @Test
+    void backlogAfterTheLossOfAMemberMovesNoShard() {
+        reportLoads(70, index -> computeLoad(index, 1));
+        cluster.getNode(RESTARTED_INDEX).kill();
+        cluster.getSimulation()
+                .runUntil(() -> cluster.getMinPermitCount() >= 5
+                        && cluster.listMemberIndexes().size() == 4);
+        int layoutVersion = cluster.getCoordinator().getView().layout().version();
+
+        reportLoads(12, index -> index == SLOW_INDEX ? new MemberLoad(1, 0.6) : new MemberLoad(0.7, 0.008));
+        reportLoads(30, index -> new MemberLoad(0.7, 0.008));
+
+        assertThat(cluster.getCoordinator().getView().layout().version()).isEqualTo(layoutVersion);
+    }
+
+    /** The members that receive shards fall behind in turn, as in a cluster near its capacity. */
+    @Test
+    void noShareGrowsFarBeyondAnEqualOne() {
+        reportLoads(70, index -> computeLoad(index, 1));
+
+        for (int slowIndex : new int[] {0, 1, 2, 3}) {
+            reportLoads(30, index -> new MemberLoad(0.9, index == slowIndex ? 0.3 : 0.005));
+        }
+
+        assertThat(getSharePercent(0)).isLessThan(15);
+        assertThat(IntStream.range(0, 5).map(this::getSharePercent)).allMatch(percent -> percent <= 24);
     }
 
     @Test

@@ -4,14 +4,14 @@ import com.google.common.primitives.Doubles;
 
 /**
  * The share of the requests that one member should own, relative to a full share. A handover delays the moved pods' readers
- * and empties their cache, and a host takes a machine's cores mostly for under 30 s at a time. The weight therefore falls only once
- * the member's queues have cost about as much as a handover, or it has forwarded its queries for seconds, and never merely because it is busier than others. It rises in
- * steps while the member keeps up. Samples are a second apart. See journal/shard-balancing.md.
+ * and empties their cache, and most queues last only for a collection cycle or a burst of stolen time. The weight therefore
+ * falls only after a nearly uninterrupted delay, sooner for a longer one, and never merely because the member is busier than
+ * others. It rises in steps while the member keeps up. Samples are a second apart. See journal/shard-balancing.md.
  */
 final class MemberWeight {
     static final double FULL_WEIGHT = 1;
 
-    /** That of a node which is new to a loaded cluster, and whose code is not compiled yet. */
+    /** That of a node which joins a loaded cluster, with an empty cache and possibly without compiled code. */
     static final double INITIAL_WEIGHT = 0.25;
 
     private static final double MIN_WEIGHT = 0.05;
@@ -23,34 +23,40 @@ final class MemberWeight {
     /** Between those two factors, one decrease adds this to the share of each other member. */
     private static final double RECEIVED_SHARE = 0.1;
 
-    private static final double INCREASE_FACTOR = 2;
-
-    /** A delay is tolerated up to twice the median member's plus this. */
-    private static final int TOLERATED_DELAY_MILLIS = 15;
+    /** One handover undoes one decrease. */
+    private static final double INCREASE_FACTOR = 1 / MIN_DECREASE_FACTOR;
 
     /**
-     * From twice the median member's delay plus this, a member forwards most of its queries. That keeps its delay within
-     * the tolerance, but leaves it no reserve for a burst or a collection cycle.
+     * A member with a full share is behind from twice the median member's delay plus this. The margin is divided by the
+     * weight, because a smaller share delays fewer requests, and a host's wake-up latency does not fall with the load.
      */
-    private static final int FORWARDING_DELAY_MILLIS = 8;
+    private static final int TOLERATED_DELAY_MILLIS = 12;
 
-    /** What such a sample costs at least if the member is busy and has a full share, so that ten of them lower it. */
-    private static final int FORWARDING_COST_MILLIS = 40;
+    /** The sum of the samples' excess delays that justifies a handover. */
+    private static final int HANDOVER_COST_MILLIS = 1200;
 
-    /** The sum of the samples' delays beyond the tolerance that justifies a handover. */
-    private static final int HANDOVER_COST_MILLIS = 400;
+    /** A member that forwards its queries has a short delay, but no reserve. Its weight falls after 30 samples. */
+    private static final int MIN_SAMPLE_COST_MILLIS = HANDOVER_COST_MILLIS / 30;
 
-    /** So the weight falls after four samples at the soonest. */
-    private static final int MAX_SAMPLE_COST_MILLIS = HANDOVER_COST_MILLIS / 4;
+    /** While all members have a full share, the weight falls after six samples at the soonest. */
+    private static final int MAX_FIRST_SAMPLE_COST_MILLIS = HANDOVER_COST_MILLIS / 6;
 
-    /** After a decrease, the handover and the remaining backlog take this long. */
-    private static final int SETTLING_SAMPLE_COUNT = 10;
+    /** Otherwise it takes 15, because each decrease prolongs the other members' bursts, which would lower them in turn. */
+    private static final int MAX_SAMPLE_COST_MILLIS = HANDOVER_COST_MILLIS / 15;
 
-    /** A member has room for more if its utilization is at most this or the median member's. */
+    /** The part of the sum that a sample without excess leaves, so that separate bursts do not add up. */
+    private static final double RETAINED_COST_SHARE = 0.9;
+
+    /** A member has room for more if its utilization is at most this, or near the median member's. */
     private static final double LOW_UTILIZATION = 0.5;
 
-    /** The samples with room that precede an increase. One without room cancels {@link #SAMPLES_PER_SETBACK} of them. */
-    private static final int RAMP_SAMPLE_COUNT = 10;
+    private static final double UTILIZATION_MARGIN = 0.1;
+
+    /**
+     * The samples with room that precede an increase, about six of which fall into the previous handover. One without room
+     * cancels {@link #SAMPLES_PER_SETBACK} of them.
+     */
+    private static final int RAMP_SAMPLE_COUNT = 15;
 
     /** The same after a decrease of a warm member, whose cause may return. */
     private static final int RECOVERY_SAMPLE_COUNT = 150;
@@ -62,8 +68,7 @@ final class MemberWeight {
 
     private double weight;
     private long sampleCount;
-    private int ignoredSampleCount;
-    private long delayCostMillis;
+    private double delayCostMillis;
     private int roomSampleCount;
     private int requiredRoomSampleCount = RAMP_SAMPLE_COUNT;
 
@@ -75,42 +80,52 @@ final class MemberWeight {
         return weight;
     }
 
-    void recordLoad(MemberLoad load, MemberLoad median) {
-        sampleCount++;
-        if (ignoredSampleCount > 0) {
-            ignoredSampleCount--;
-            return;
+    /** Counts a sample toward a decrease. {@code meanWeight} is that of all members. */
+    void recordDelay(MemberLoad load, MemberLoad median, double meanWeight) {
+        double excessMillis = (double) computeExcessMillis(load, median);
+        if (excessMillis >= TOLERATED_DELAY_MILLIS / weight) {
+            int maxCostMillis = meanWeight == FULL_WEIGHT ? MAX_FIRST_SAMPLE_COST_MILLIS : MAX_SAMPLE_COST_MILLIS;
+            double costMillis = Doubles.constrainToRange(excessMillis, MIN_SAMPLE_COST_MILLIS, maxCostMillis);
+            delayCostMillis = Math.min(HANDOVER_COST_MILLIS, delayCostMillis + costMillis);
+        } else {
+            delayCostMillis *= RETAINED_COST_SHARE;
         }
-        long relativeDelayMillis = Math.round(1000 * (load.delaySeconds() - 2 * median.delaySeconds()));
-        boolean isForwarding = relativeDelayMillis > FORWARDING_DELAY_MILLIS && load.utilization() > LOW_UTILIZATION;
-        long excessMillis = relativeDelayMillis - TOLERATED_DELAY_MILLIS;
-        long costMillis =
-                isForwarding && weight == FULL_WEIGHT ? Math.max(FORWARDING_COST_MILLIS, excessMillis) : excessMillis;
-        delayCostMillis = Math.max(
-                0, Math.min(HANDOVER_COST_MILLIS, delayCostMillis + Math.min(costMillis, MAX_SAMPLE_COST_MILLIS)));
-        boolean hasRoom = excessMillis <= 0
-                && !isForwarding
-                && load.utilization() <= Math.max(LOW_UTILIZATION, median.utilization());
+    }
+
+    /** Counts a sample toward an increase. */
+    void recordRoom(MemberLoad load, MemberLoad median) {
+        sampleCount++;
+        boolean hasRoom = computeExcessMillis(load, median) < TOLERATED_DELAY_MILLIS
+                && load.utilization() <= Math.max(LOW_UTILIZATION, median.utilization() + UTILIZATION_MARGIN);
         roomSampleCount =
                 Math.max(0, Math.min(requiredRoomSampleCount, roomSampleCount + (hasRoom ? 1 : -SAMPLES_PER_SETBACK)));
     }
 
-    /** Applies the samples so far in a cluster of {@code memberCount}, and returns whether the weight has changed. */
-    boolean adjustWeight(int memberCount) {
+    boolean isDurablyBehind() {
+        return delayCostMillis == HANDOVER_COST_MILLIS;
+    }
+
+    /** Lowers the weight by one step for a cluster of {@code memberCount}, and returns whether it has changed. */
+    boolean decreaseWeight(int memberCount) {
         double previousWeight = weight;
-        if (delayCostMillis == HANDOVER_COST_MILLIS) {
-            double factor = Doubles.constrainToRange(
-                    1 - RECEIVED_SHARE * (memberCount - 1), MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
-            weight = Math.max(MIN_WEIGHT, weight * factor);
-            delayCostMillis = 0;
-            ignoredSampleCount = SETTLING_SAMPLE_COUNT;
-            roomSampleCount = 0;
-            requiredRoomSampleCount = sampleCount < WARMUP_SAMPLE_COUNT ? RAMP_SAMPLE_COUNT : RECOVERY_SAMPLE_COUNT;
-        } else if (roomSampleCount == requiredRoomSampleCount) {
+        double factor = Doubles.constrainToRange(
+                1 - RECEIVED_SHARE * (memberCount - 1), MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
+        weight = Math.max(MIN_WEIGHT, weight * factor);
+        delayCostMillis = 0;
+        roomSampleCount = 0;
+        requiredRoomSampleCount = sampleCount < WARMUP_SAMPLE_COUNT ? RAMP_SAMPLE_COUNT : RECOVERY_SAMPLE_COUNT;
+        return weight != previousWeight;
+    }
+
+    void increaseIfKeepingUp() {
+        if (roomSampleCount == requiredRoomSampleCount) {
             weight = Math.min(FULL_WEIGHT, weight * INCREASE_FACTOR);
             roomSampleCount = 0;
             requiredRoomSampleCount = RAMP_SAMPLE_COUNT;
         }
-        return weight != previousWeight;
+    }
+
+    private static long computeExcessMillis(MemberLoad load, MemberLoad median) {
+        return Math.round(1000 * (load.delaySeconds() - 2 * median.delaySeconds()));
     }
 }

@@ -12,10 +12,16 @@ import java.util.function.ToDoubleFunction;
 
 /** The {@link MemberWeight} of each active member. A restarted node is a new member. */
 final class MemberWeights {
+    /**
+     * Below this mean, no weight falls, so a full share stays within about 1.2 times an equal one. That suffices for a quarter
+     * of the members at half speed. If more are behind, the cluster is overloaded, and moving shards would overload the rest.
+     */
+    private static final double MIN_MEAN_WEIGHT = 0.85;
+
     private Map<Member, MemberWeight> weightsByMember = new HashMap<>();
 
-    /** Adds the active members of {@code layout} that are new, and forgets all others. */
-    void updateMembers(Layout layout) {
+    /** Adds the active members of {@code layout} that are new, forgets all others, and returns whether any changed. */
+    boolean updateMembers(Layout layout) {
         Map<Member, MemberWeight> updated = new LinkedHashMap<>();
         for (Registration registration : layout.registrations()) {
             if (registration.state() == MemberState.ACTIVE) {
@@ -24,27 +30,40 @@ final class MemberWeights {
                 updated.put(member, weight != null ? weight : createWeight(member, layout.shards()));
             }
         }
+        boolean hasChanged = !updated.keySet().equals(weightsByMember.keySet());
         weightsByMember = updated;
+        return hasChanged;
     }
 
-    void recordLoads(Map<Member, MemberLoad> loads) {
+    /** The loads count toward decreases only if {@code isSteady}. */
+    void recordLoads(Map<Member, MemberLoad> loads, boolean isSteady) {
         MemberLoad median = new MemberLoad(
                 computeMedian(loads, MemberLoad::utilization), computeMedian(loads, MemberLoad::delaySeconds));
+        double meanWeight = computeMeanWeight();
         loads.forEach((member, load) -> {
             MemberWeight weight = weightsByMember.get(member);
             if (weight != null) {
-                weight.recordLoad(load, median);
+                weight.recordRoom(load, median);
+                if (isSteady) {
+                    weight.recordDelay(load, median, meanWeight);
+                }
             }
         });
     }
 
     /** Returns whether any weight has changed. */
-    boolean adjustWeights() {
+    boolean decreaseWeights() {
         boolean hasChanged = false;
         for (MemberWeight weight : weightsByMember.values()) {
-            hasChanged |= weight.adjustWeight(weightsByMember.size());
+            if (weight.isDurablyBehind() && computeMeanWeight() >= MIN_MEAN_WEIGHT) {
+                hasChanged |= weight.decreaseWeight(weightsByMember.size());
+            }
         }
         return hasChanged;
+    }
+
+    void increaseWeights() {
+        weightsByMember.values().forEach(MemberWeight::increaseIfKeepingUp);
     }
 
     /** Returns the weights in the order of joining. */
@@ -59,6 +78,13 @@ final class MemberWeights {
         boolean hasShare = shards.ranges().isEmpty()
                 || shards.ranges().stream().anyMatch(range -> range.nodeId().equals(member.nodeId()));
         return new MemberWeight(hasShare ? MemberWeight.FULL_WEIGHT : MemberWeight.INITIAL_WEIGHT);
+    }
+
+    private double computeMeanWeight() {
+        return weightsByMember.values().stream()
+                .mapToDouble(MemberWeight::getWeight)
+                .average()
+                .orElse(MemberWeight.FULL_WEIGHT);
     }
 
     private static double computeMedian(Map<Member, MemberLoad> loads, ToDoubleFunction<MemberLoad> field) {

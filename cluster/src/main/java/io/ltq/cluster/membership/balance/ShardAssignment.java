@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,10 @@ final class ShardAssignment {
 
     private final double meanTarget;
 
-    /** The unassigned shards that get a node. */
-    private final BitSet newShards = new BitSet();
+    /** The unassigned shards of the blocks that have requests. */
+    private final BitSet assignableShards = new BitSet();
+
+    private final boolean isUnassignedTolerated;
 
     /** {@code requestCounts} is by shard, and {@code weights} has the node ids that may own shards. */
     ShardAssignment(ShardTable table, long[] requestCounts, Map<String, Double> weights) {
@@ -52,7 +55,7 @@ final class ShardAssignment {
         meanTarget = totalCount / weights.size();
         for (int start = 0; start < SHARD_COUNT; start += BLOCK_SHARD_COUNT) {
             if (sumRequests(start, start + BLOCK_SHARD_COUNT) > MIN_BLOCK_SHARE * totalCount) {
-                newShards.set(start, start + BLOCK_SHARD_COUNT);
+                assignableShards.set(start, start + BLOCK_SHARD_COUNT);
             }
         }
         double unassignedCount = totalCount;
@@ -60,24 +63,32 @@ final class ShardAssignment {
             if (surpluses.containsKey(nodeIds[shard])) {
                 addSurplus(Objects.requireNonNull(nodeIds[shard]), (double) requestCounts[shard]);
                 unassignedCount -= (double) requestCounts[shard];
-                newShards.clear(shard);
+                assignableShards.clear(shard);
+            } else {
+                nodeIds[shard] = null;
             }
         }
-        if (unassignedCount <= Math.max(meanTarget, TOLERATED_UNASSIGNED_SHARE * totalCount)) {
-            newShards.clear();
-        }
-        double newCount = newShards.stream()
-                .mapToDouble(shard -> (double) requestCounts[shard])
-                .sum();
-        double hashedCount = (unassignedCount - newCount) / weights.size();
+        isUnassignedTolerated = unassignedCount <= Math.max(meanTarget, TOLERATED_UNASSIGNED_SHARE * totalCount);
+        double hashedCount = unassignedCount / weights.size();
         double countPerWeight = totalCount
                 / weights.values().stream().mapToDouble(weight -> weight).sum();
         weights.forEach((nodeId, weight) -> addSurplus(nodeId, hashedCount - weight * countPerWeight));
     }
 
-    /** Returns the table in which every node is near its target. It is unchanged if they all were. */
-    ShardTable balanceShards() {
-        assignNewShards();
+    /**
+     * Returns the table in which every node is near its target. No shard changes its owner if they all were. It omits the
+     * nodes without a weight, so one that returns takes its share in steps, and from the unassigned shards first.
+     *
+     * @param mayAssignAll whether unassigned shards may also move to nodes that are near their targets
+     */
+    ShardTable balanceShards(boolean mayAssignAll) {
+        double assignableCount = assignableShards.stream()
+                .mapToDouble(shard -> (double) requestCounts[shard])
+                .sum();
+        double missingCount = mayAssignAll && !isUnassignedTolerated ? assignableCount : computeMissingCount();
+        if (missingCount > 0) {
+            assignShards(Math.min(assignableCount, missingCount));
+        }
         for (String nodeId : List.copyOf(surpluses.keySet())) {
             if (Math.abs(getSurplus(nodeId)) > TOLERATED_DEVIATION * meanTarget) {
                 balanceNode(nodeId);
@@ -86,14 +97,30 @@ final class ShardAssignment {
         return ShardTable.of(nodeIds);
     }
 
-    private void assignNewShards() {
+    /** Returns the unassigned requests that the nodes far below their targets need. Hashing gives them a part already. */
+    private double computeMissingCount() {
+        DoubleSummaryStatistics deficits = surpluses.values().stream()
+                .mapToDouble(surplus -> -surplus)
+                .filter(deficit -> deficit > TOLERATED_DEVIATION * meanTarget)
+                .summaryStatistics();
+        return deficits.getSum() * surpluses.size() / (double) (surpluses.size() - deficits.getCount());
+    }
+
+    /** Gives unassigned shards with about {@code requestCount} requests to the nodes with the lowest surplus. */
+    private void assignShards(double requestCount) {
+        surpluses.replaceAll((nodeId, surplus) -> surplus - requestCount / surpluses.size());
         String receiver = findExtremeNode(-1);
-        for (int shard : newShards.stream().toArray()) {
+        double assignedCount = 0;
+        for (int shard : assignableShards.stream().toArray()) {
+            if (assignedCount > requestCount) {
+                break;
+            }
             if (getSurplus(receiver) + requestCounts[shard] / 2.0 > 0) {
                 receiver = findExtremeNode(-1);
             }
             nodeIds[shard] = receiver;
             addSurplus(receiver, (double) requestCounts[shard]);
+            assignedCount += (double) requestCounts[shard];
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Revises the shard table once per round and whenever a weight changes, while the cluster is loaded. Each node then owns pods of few origins, so it
+ * Revises the shard table once per round and whenever a weight falls, while the cluster is loaded. Each node then owns pods of few origins, so it
  * sends few packets, and a share of the measured requests that fits its speed. See journal/origin-affinity.md.
  *
  * <p>Only the supervisor asks for the table, so no other node computes one. Confined to the membership thread, except for {@link #getDemand}.
@@ -34,13 +34,17 @@ public final class ShardPlanner {
     /** With fewer origins, hashing already gives each node few connections. */
     private static final int MIN_ORIGIN_COUNT = 8;
 
+    /** For about the time of a restart, the shards of lost nodes stay spread by hashing, so that they move only back. */
+    private static final int STABLE_MEMBERSHIP_SAMPLE_COUNT = 60;
+
     private record Plan(int layoutVersion, Supplier<ShardTable> shards) {}
 
     private final ShardDemand demand = new ShardDemand();
     private final MemberWeights weights = new MemberWeights();
     private final long[] requestCounts = new long[SHARD_COUNT];
     private int sampledLayoutVersion;
-    private int sampleCount;
+    private long layoutSampleCount;
+    private long membershipSampleCount;
     private int roundingOffset;
     private boolean hasDemand;
     private @Nullable Plan plan;
@@ -49,25 +53,33 @@ public final class ShardPlanner {
         return demand;
     }
 
-    /** Takes one sample of the members' loads; expected once per second. A change of owners restarts the round. */
+    /**
+     * Takes one sample of the members' loads; expected once per second. A change of owners restarts the round, and that
+     * round's delays lower no weight: they show the takeovers, rerouted requests and empty caches, not the members' speeds.
+     */
     public void recordLoads(ClusterView view, Map<Member, MemberLoad> loads) {
         Layout layout = view.layout();
-        boolean isSettled = layout.futureShards().equals(layout.shards());
-        if (layout.version() != sampledLayoutVersion || !isSettled) {
+        if (layout.version() != sampledLayoutVersion || !layout.futureShards().equals(layout.shards())) {
             sampledLayoutVersion = layout.version();
-            sampleCount = 0;
+            layoutSampleCount = 0;
         }
-        boolean endsRound = ++sampleCount == SAMPLES_PER_ROUND;
+        boolean endsRound = ++layoutSampleCount % SAMPLES_PER_ROUND == 0;
         if (endsRound) {
-            sampleCount = 0;
             endRound(layout);
         }
-        weights.updateMembers(layout);
-        if (hasDemand) {
-            weights.recordLoads(loads);
-            if (isSettled && (weights.adjustWeights() || endsRound)) {
-                planTable(view);
-            }
+        membershipSampleCount = weights.updateMembers(layout) ? 0 : membershipSampleCount + 1;
+        if (!hasDemand) {
+            return;
+        }
+        boolean isSteady = layoutSampleCount > SAMPLES_PER_ROUND;
+        weights.recordLoads(loads, isSteady);
+        boolean hasDecreased = isSteady && weights.decreaseWeights();
+        if (endsRound) {
+            // Increases are not urgent, so the nodes of a returning zone share their handovers.
+            weights.increaseWeights();
+        }
+        if (hasDecreased || endsRound) {
+            planTable(view);
         }
     }
 
@@ -100,10 +112,12 @@ public final class ShardPlanner {
                 && PodLocator.of(view.policy().policy()).getNamedOriginCount() < MIN_ORIGIN_COUNT;
         if (weightsByNodeId.size() > 1 && !suitsHashing) {
             long[] roundCounts = requestCounts.clone();
+            boolean mayAssignAll =
+                    layout.shards().ranges().isEmpty() || membershipSampleCount >= STABLE_MEMBERSHIP_SAMPLE_COUNT;
             plan = new Plan(
                     layout.version(),
-                    Suppliers.memoize(
-                            () -> new ShardAssignment(layout.shards(), roundCounts, weightsByNodeId).balanceShards()));
+                    Suppliers.memoize(() -> new ShardAssignment(layout.shards(), roundCounts, weightsByNodeId)
+                            .balanceShards(mayAssignAll)));
         }
     }
 }

@@ -73,7 +73,50 @@ class ShardAssignmentTest {
 
         assertThat(balanceShards(table, this::getEqualOrigin)).isEqualTo(table);
         weights.remove("node-3");
-        assertThat(balanceShards(table, this::getEqualOrigin)).isEqualTo(table);
+        assertThat(balanceShards(table, this::getEqualOrigin).ranges())
+                .isEqualTo(table.ranges().stream()
+                        .filter(range -> !range.nodeId().equals("node-3"))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, MEMBER_COUNT / 3})
+    void returningNodesTakeOnlyTheShardsThatTheyLeft(int lostCount) {
+        ShardTable table = balanceShards(ShardTable.EMPTY, this::getEqualOrigin);
+        List<String> lostIds = IntStream.range(0, lostCount)
+                .mapToObj(index -> "node-" + 3 * index)
+                .toList();
+        List<ShardTable.Range> keptRanges = table.ranges().stream()
+                .filter(range -> !lostIds.contains(range.nodeId()))
+                .toList();
+        lostIds.forEach(weights::remove);
+        table = new ShardAssignment(table, sampleRequests(this::getEqualOrigin), weights).balanceShards(false);
+        assertThat(table.ranges()).isEqualTo(keptRanges);
+
+        for (double weight : new double[] {0.25, 0.625, 1}) {
+            lostIds.forEach(nodeId -> weights.put(nodeId, weight));
+            table = new ShardAssignment(table, sampleRequests(this::getEqualOrigin), weights).balanceShards(false);
+
+            Map<String, Double> shares = computeShares(table, this::getEqualOrigin);
+            double hashedShare =
+                    1 - shares.values().stream().mapToDouble(share -> share).sum() / MEMBER_COUNT;
+            double expectedShare = weight * MEMBER_COUNT / (MEMBER_COUNT - (1 - weight) * lostCount);
+            assertThat(lostIds)
+                    .allMatch(
+                            nodeId -> Math.abs(shares.getOrDefault(nodeId, 0.0) + hashedShare - expectedShare) < 0.15);
+            assertThat(table.ranges()).containsAll(keptRanges);
+        }
+    }
+
+    @Test
+    void assignsTheShardsOfALostZoneOnceThatIsAllowed() {
+        ShardTable table = balanceShards(ShardTable.EMPTY, this::getEqualOrigin);
+        IntStream.range(0, MEMBER_COUNT / 3).forEach(index -> weights.remove("node-" + 3 * index));
+
+        assertThat(computeShares(balanceShards(table, this::getEqualOrigin), this::getEqualOrigin)
+                        .values())
+                .hasSameSizeAs(weights.values())
+                .allMatch(share -> Math.abs(share - 1.5) < 0.2);
     }
 
     @Test
@@ -110,7 +153,7 @@ class ShardAssignmentTest {
     }
 
     private ShardTable balanceShards(ShardTable table, IntUnaryOperator originByPod) {
-        return new ShardAssignment(table, sampleRequests(originByPod), weights).balanceShards();
+        return new ShardAssignment(table, sampleRequests(originByPod), weights).balanceShards(true);
     }
 
     /** Returns each node's requests in a new sample, over the mean. */
