@@ -105,6 +105,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [What an idle node costs](idle-cost.md)
 - [Origin affinity](origin-affinity.md)
 - [Moving shards away from slow nodes](shard-balancing.md)
+- [Returning shards in steps](stepwise-return.md)
 - [Threads of a node](thread-layout.md)
 - [The collector of a node](garbage-collector.md)
 

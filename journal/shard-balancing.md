@@ -117,3 +117,32 @@ One warm cluster was offered 26 homepages of 25 follows a second, about 80% of i
 
 Every step now leaves 40% from seven nodes on. Up to five nodes it leaves 60% as before, which adds a tenth or more to each other node's share and which `ShardBalancingTest` expects. **The measurement favors 40% there too.**
 No larger cluster has run with this rule. It may lower the weights of more nodes than need it, on hosts whose wake-ups are merely slow.
+
+## Only for a durable delay
+On 60 machines without a fault (332b79ce), shards moved every 10-20 s for ten minutes, and 10-15 nodes had a reduced share. In a quarter of the samples, some node's request backlog was above 100 ms.
+
+Every node's delays from 21 machines on noisy hosts (df5edb0a, 140 homepages a second, five bursts of foreign load of 6 s) showed the mechanism. **It was a cascade.** Almost every node had bursts of 100-500 ms for 3-9 s, and four seconds
+sufficed for a decrease. The shards left when the burst was over. They raised the other nodes' load, whose bursts then lasted longer. After 200 s, 15 of 21 nodes had a reduced share, and five carried about twice an equal one.
+The guess had been that the rule for nodes that forward caused the moves. Most of these decreases followed a burst instead.
+
+| Option | Verdict |
+| --- | --- |
+| Leave the request backlog out of the signal | Rejected on paper: it is the only queue that shows a saturated owner |
+| Share handovers between decreases | Rejected on paper: late queries follow the number of moved pods, not of handovers |
+| A higher cost of a handover alone | Not enough: the sum fell by only about 15 ms a second, so bursts 30 s apart added up. It now falls by a tenth per sample |
+| Six samples of a long delay, for every decrease | 10 decreases in the replay below |
+| Six while all weights are full, and 15 otherwise | Chosen. A single saturated node is still relieved within 12 s |
+| Restore another node's weight for each decrease beyond a limit | Rejected on paper: the moves would continue |
+| No decrease while the mean weight is below 0.85 | Chosen. It covers a quarter of the nodes at 0.4 |
+
+A node is now behind from twice the median delay plus 12 ms divided by its weight. That one threshold replaces the tolerance, the rule for nodes that forward, and its condition on utilization. A delay just above it takes 30 s.
+The round after any change of owners lowers no weight, which replaces each node's own settling time. An increase multiplies by 2.5, so a recovery is one handover instead of two.
+
+| Replay of those 197 s | Decreases |
+| --- | --- |
+| The former rule | 29 |
+| This rule | 2 |
+
+The replay repeats each sample of 3 s three times, and has no feedback: its delays are those that the former rule's moves produced.
+
+The price is a later reaction. A second slow node keeps its shards for 15 s and a handover, and one that only forwards its queries for 30 s. Once the mean weight is at its limit, a further slow node keeps all of them until another recovers.
