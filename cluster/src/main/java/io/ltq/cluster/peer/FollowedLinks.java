@@ -1,7 +1,8 @@
 package io.ltq.cluster.peer;
 
 import io.ltq.engine.spi.FetchResult;
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowedLinks {
     private static final int UNCLAIMED = -1;
-
-    private record Key(RequestSender sender, int requestNumber) {}
 
     private static final class Link {
         final RequestSender sender;
@@ -35,7 +34,7 @@ final class FollowedLinks {
     private final Map<String, Link> unclaimedLinksByUrl = new ConcurrentHashMap<>();
 
     /** Guarded by this. */
-    private final Map<Key, Link> openLinks = new LinkedHashMap<>();
+    private final Long2ObjectMap<Link> openLinks = new Long2ObjectOpenHashMap<>();
 
     FollowedLinks(ClusterSession session) {
         this.session = session;
@@ -43,7 +42,7 @@ final class FollowedLinks {
 
     synchronized void addLink(RequestSender sender, int requestNumber, String url) {
         Link link = new Link(sender, url);
-        openLinks.put(new Key(sender, requestNumber), link);
+        openLinks.put(toKey(sender, requestNumber), link);
         unclaimedLinksByUrl.put(url, link);
     }
 
@@ -73,7 +72,7 @@ final class FollowedLinks {
      * @return the slot of the request that has claimed the link, which the caller must complete; negative if there is none
      */
     synchronized int closeLink(RequestSender sender, int requestNumber, @Nullable FetchResult result) {
-        Link link = openLinks.remove(new Key(sender, requestNumber));
+        Link link = openLinks.remove(toKey(sender, requestNumber));
         if (link == null) {
             return UNCLAIMED;
         }
@@ -86,7 +85,11 @@ final class FollowedLinks {
 
     /** Forgets the open links of a lost connection. Afterwards, it adopts no further request. */
     synchronized void removeLinks(RequestSender sender) {
-        openLinks.keySet().removeIf(key -> key.sender().equals(sender));
+        openLinks.values().removeIf(link -> link.sender.equals(sender));
         unclaimedLinksByUrl.values().removeIf(link -> link.sender.equals(sender) && link.result == null);
+    }
+
+    private static long toKey(RequestSender sender, int requestNumber) {
+        return ((long) sender.getHolderId() << Integer.SIZE) | Integer.toUnsignedLong(requestNumber);
     }
 }
