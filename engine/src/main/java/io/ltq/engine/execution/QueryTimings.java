@@ -1,10 +1,11 @@
 package io.ltq.engine.execution;
 
 import io.ltq.engine.spi.TimeSource;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -91,6 +92,6 @@ final class QueryTimings {
     }
 
     static String formatMillis(long nanos) {
-        return String.format(Locale.ROOT, "%.1f ms", (double) nanos / 1e6);
+        return BigDecimal.valueOf(nanos, 6).setScale(1, RoundingMode.HALF_UP) + " ms";
     }
 }
