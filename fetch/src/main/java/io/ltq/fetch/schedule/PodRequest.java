@@ -14,7 +14,6 @@ import io.ltq.fetch.http.HeaderField;
 import io.ltq.fetch.pod.DocumentUrl;
 import io.ltq.fetch.pod.PodLocation;
 import io.ltq.fetch.pod.PodLocator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -165,12 +164,15 @@ final class PodRequest {
         if (fields == null || (revalidated == null && !bypassesCaches)) {
             return fields;
         }
-        List<HeaderField> extendedFields = new ArrayList<>(fields);
-        extendedFields.add(
-                revalidated == null
-                        ? HeaderField.NO_CACHE
-                        : new HeaderField(HeaderField.Name.IF_NONE_MATCH, requireNonNull(revalidated.findValidator())));
-        return extendedFields;
+        HeaderField[] extendedFields = new HeaderField[fields.size() + 1];
+        for (int fieldIndex = 0; fieldIndex < fields.size(); fieldIndex++) {
+            extendedFields[fieldIndex] = fields.get(fieldIndex);
+        }
+        extendedFields[fields.size()] = revalidated == null
+                ? HeaderField.NO_CACHE
+                : new HeaderField(HeaderField.Name.IF_NONE_MATCH, requireNonNull(revalidated.findValidator()));
+        // A third class of list would make every call on a request's fields an interface dispatch.
+        return List.of(extendedFields);
     }
 
     void addWaiter(Waiter waiter) {
