@@ -15,4 +15,10 @@ public interface BatchedListener extends FetchListener {
 
     /** Reads what the result for {@code requestId} will need, and returns a value for a prefetcher. */
     int loadState(int requestId);
+
+    /**
+     * Reports, once and on any thread, that the session's fault delay may be positive from now on. Until then it need be polled
+     * only while {@link PodFetcher#isLagging}. Must not block or take a lock.
+     */
+    default void onFirstFaultDelay() {}
 }

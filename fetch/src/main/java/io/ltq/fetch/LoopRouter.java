@@ -32,13 +32,13 @@ final class LoopRouter {
         return loops;
     }
 
-    /** Returns the longest {@link FetchLoop#getLagNanos}. */
-    long getMaxLagNanos(long nowNanos) {
+    /** Returns the longest {@link FetchLoop#getLagNanos} if it is long enough to be a fault delay, else 0. */
+    long getFaultLagNanos(long nowNanos) {
         long maxLagNanos = 0;
         for (int index = 0; index < loops.size(); index++) {
             maxLagNanos = Math.max(maxLagNanos, loops.get(index).getLagNanos(nowNanos));
         }
-        return maxLagNanos;
+        return maxLagNanos >= FetchTimes.LATE_NANOS ? maxLagNanos : 0;
     }
 
     PodLocator getLocator() {

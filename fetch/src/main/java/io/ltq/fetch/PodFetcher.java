@@ -194,6 +194,11 @@ public final class PodFetcher implements DocumentFetcher, AutoCloseable {
                 .orElse(0);
     }
 
+    /** Returns whether an event loop is so far behind that polling any session adds to its fault delay. */
+    public boolean isLagging() {
+        return router.getFaultLagNanos(timeSource.getNanos()) > 0;
+    }
+
     public int getConnectionCount() {
         return resources.getConnectionCount();
     }

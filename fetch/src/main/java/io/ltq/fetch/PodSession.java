@@ -68,8 +68,8 @@ final class PodSession implements FetchSession {
     @Override
     public long getFaultDelayNanos() {
         long nowNanos = timeSource.getNanos();
-        long lagNanos = router.getMaxLagNanos(nowNanos);
-        if (lagNanos >= FetchTimes.LATE_NANOS) {
+        long lagNanos = router.getFaultLagNanos(nowNanos);
+        if (lagNanos > 0) {
             requester.recordLoopLag(lagNanos, nowNanos);
         }
         return requester.wasFaultDelayed() ? requester.getFaultDelayNanos(nowNanos) : 0;

@@ -20,6 +20,9 @@ public interface LocalFetcher {
     /** Returns how many of the open requests wait for this node's CPU rather than for their pod. */
     long getBacklogCount();
 
+    /** See {@link PodFetcher#isLagging}. */
+    boolean isLagging();
+
     SharedStorageRoots getSharedRoots();
 
     SharedPauses getSharedPauses();
@@ -41,6 +44,11 @@ public interface LocalFetcher {
             @Override
             public long getBacklogCount() {
                 return podFetcher.getBacklogCount();
+            }
+
+            @Override
+            public boolean isLagging() {
+                return podFetcher.isLagging();
             }
 
             @Override

@@ -164,7 +164,13 @@ final class RequestServer {
     }
 
     void reportFaultDelays() {
+        boolean isLagging = localFetcher.isLagging();
         for (ServedSession session : sessions.values()) {
+            // Polling a session costs several dependent cache misses, and an owner has one for each query of the
+            // cluster.
+            if (!isLagging && !session.wasFaultDelayed && session.bodies == null) {
+                continue;
+            }
             long increaseNanos =
                     session.localSession.getFaultDelayNanos() + session.getBodyWaitNanos() - session.reportedDelayNanos;
             if (increaseNanos > 0) {
@@ -236,6 +242,7 @@ final class RequestServer {
         /** Guarded by this. */
         private boolean hasClosedBodies;
 
+        private volatile boolean wasFaultDelayed;
         private int unflushedRequestCount;
         private long reportedDelayNanos;
 
@@ -256,6 +263,11 @@ final class RequestServer {
         @Override
         public int loadState(int requestNumber) {
             return (int) (id + fetchContext.acceptedAtNanos());
+        }
+
+        @Override
+        public void onFirstFaultDelay() {
+            wasFaultDelayed = true;
         }
 
         /** Runs on any thread. */

@@ -258,7 +258,19 @@ class ClusterFetcherTest {
         FetchSession session = openSession(60);
         sendRequest(session);
 
-        ownerPods.faultDelayNanos = 10 * MINUTE_NANOS;
+        ownerPods.setFaultDelay(10 * MINUTE_NANOS);
+
+        waitUntil(() -> session.getFaultDelayNanos() >= 10 * MINUTE_NANOS);
+        assertThat(session.getFaultDelayNanos()).isLessThan(11 * MINUTE_NANOS);
+    }
+
+    @Test
+    void reportsLagOfOwnerAsFaultDelay() throws Exception {
+        startNodes(null);
+        FetchSession session = openSession(60);
+        sendRequest(session);
+
+        ownerPods.setLag(10 * MINUTE_NANOS);
 
         waitUntil(() -> session.getFaultDelayNanos() >= 10 * MINUTE_NANOS);
         assertThat(session.getFaultDelayNanos()).isLessThan(11 * MINUTE_NANOS);
@@ -269,12 +281,12 @@ class ClusterFetcherTest {
         startNodes(null);
         FetchSession session = openSession(60);
         sendRequest(session);
-        ownerPods.faultDelayNanos = MINUTE_NANOS;
+        ownerPods.setFaultDelay(MINUTE_NANOS);
         waitUntil(() -> session.getFaultDelayNanos() >= MINUTE_NANOS);
         assertThat(session.hasPoolDelay()).isFalse();
 
         ownerPods.poolDelayed = true;
-        ownerPods.faultDelayNanos = 2 * MINUTE_NANOS;
+        ownerPods.setFaultDelay(2 * MINUTE_NANOS);
 
         waitUntil(session::hasPoolDelay);
     }

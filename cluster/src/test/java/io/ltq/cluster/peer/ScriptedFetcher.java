@@ -9,12 +9,14 @@ import io.ltq.engine.spi.FetchPriority;
 import io.ltq.engine.spi.FetchResult;
 import io.ltq.engine.spi.FetchSession;
 import io.ltq.engine.spi.TimeSource;
+import io.ltq.fetch.BatchedListener;
 import io.ltq.fetch.SharedPauses;
 import io.ltq.fetch.SharedStorageRoots;
 import io.ltq.fetch.http.ServerQueues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,7 +41,9 @@ final class ScriptedFetcher implements LocalFetcher {
     final SharedStorageRoots sharedRoots = new SharedStorageRoots();
     final ServerQueues serverQueues = new ServerQueues();
     final SharedPauses sharedPauses = new SharedPauses(TimeSource.SYSTEM);
-    volatile long faultDelayNanos;
+    private final List<FetchListener> listeners = new CopyOnWriteArrayList<>();
+    private volatile long faultDelayNanos;
+    private volatile boolean isLagging;
     volatile boolean poolDelayed;
     volatile long backlogCount;
     final BlockingQueue<PodCredential> updatedCredentials = new LinkedBlockingQueue<>();
@@ -49,6 +53,29 @@ final class ScriptedFetcher implements LocalFetcher {
         Request request = requests.poll(PeerTestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertThat(request).as("next request").isNotNull();
         return request;
+    }
+
+    /** Sets the fault delay of the open and later sessions, as a delayed request does. */
+    void setFaultDelay(long delayNanos) {
+        faultDelayNanos = delayNanos;
+        listeners.forEach(ScriptedFetcher::notifyFaultDelay);
+    }
+
+    private static void notifyFaultDelay(FetchListener listener) {
+        if (listener instanceof BatchedListener batched) {
+            batched.onFirstFaultDelay();
+        }
+    }
+
+    /** Sets the fault delay of all sessions without notifying them, as a lagging event loop does. */
+    void setLag(long lagNanos) {
+        isLagging = true;
+        faultDelayNanos = lagNanos;
+    }
+
+    @Override
+    public boolean isLagging() {
+        return isLagging;
     }
 
     @Override
@@ -79,6 +106,10 @@ final class ScriptedFetcher implements LocalFetcher {
     @Override
     public FetchSession openSession(FetchContext context, FetchListener listener, IntConsumer returnListener) {
         openSessionCount.incrementAndGet();
+        listeners.add(listener);
+        if (faultDelayNanos > 0 && !isLagging) {
+            notifyFaultDelay(listener);
+        }
         return new FetchSession() {
             private final List<Request> batch = new ArrayList<>();
 
@@ -115,6 +146,7 @@ final class ScriptedFetcher implements LocalFetcher {
 
             @Override
             public void close() {
+                listeners.remove(listener);
                 openSessionCount.decrementAndGet();
             }
         };

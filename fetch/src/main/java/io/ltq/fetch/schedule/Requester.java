@@ -142,7 +142,7 @@ public final class Requester {
         }
         endedFaultNanos += uncountedNanos;
         faultStartNanos = nowNanos;
-        wasFaultDelayed = true;
+        markFaultDelayed();
         return uncountedNanos;
     }
 
@@ -158,6 +158,15 @@ public final class Requester {
             faultStartNanos = nowNanos;
         }
         faultDelayedCount += difference;
-        wasFaultDelayed = true;
+        markFaultDelayed();
+    }
+
+    private void markFaultDelayed() {
+        if (!wasFaultDelayed) {
+            wasFaultDelayed = true;
+            if (listener instanceof BatchedListener batched) {
+                batched.onFirstFaultDelay();
+            }
+        }
     }
 }

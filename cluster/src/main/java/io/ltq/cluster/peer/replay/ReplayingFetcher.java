@@ -88,6 +88,11 @@ public final class ReplayingFetcher implements LocalFetcher {
     }
 
     @Override
+    public boolean isLagging() {
+        return delegate.isLagging();
+    }
+
+    @Override
     public SharedStorageRoots getSharedRoots() {
         return delegate.getSharedRoots();
     }
