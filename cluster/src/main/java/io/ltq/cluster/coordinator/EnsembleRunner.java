@@ -12,6 +12,7 @@ import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
@@ -114,6 +115,12 @@ final class EnsembleRunner extends QuorumPeerMain implements ZooKeeperRunner {
                 if (state == ZabState.BROADCAST) {
                     LOG.info("Serving as {}", getPeerState());
                 }
+            }
+
+            @Override
+            protected Election makeLEStrategy() {
+                return new ReconnectingElection(
+                        super.makeLEStrategy(), getQuorumCnxManager(), ReconnectingElection.DEFAULT_INTERVAL);
             }
 
             @Override
