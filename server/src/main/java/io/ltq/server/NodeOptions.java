@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -121,8 +122,7 @@ public final class NodeOptions {
             String name = option.longestName();
             Object value = option.getValue();
             if (value != null && !value.equals(defaults.findOption(name).getValue())) {
-                Collection<?> values = value instanceof Collection<?> collection ? collection : List.of(value);
-                values.forEach(element -> arguments.add(name + "=" + formatValue(element)));
+                listElements(value).forEach(element -> arguments.add(name + "=" + formatValue(element)));
             }
         }
         return arguments;
@@ -164,7 +164,17 @@ public final class NodeOptions {
         }
     }
 
+    private static Collection<?> listElements(Object value) {
+        if (value instanceof Map<?, ?> map) {
+            return map.entrySet();
+        }
+        return value instanceof Collection<?> collection ? collection : List.of(value);
+    }
+
     private static String formatValue(Object value) {
+        if (value instanceof Map.Entry<?, ?> entry) {
+            return entry.getKey() + "=" + formatValue(entry.getValue());
+        }
         if (value instanceof Duration duration) {
             return duration.toMillis() + "ms";
         }
