@@ -159,6 +159,8 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [Fewer duration constants](duration-constants.md)
 - [Independent check](independent-check.md)
 - [The known faults of f72c94a](known-faults.md)
+- [The known bugs of 0.3.0, on real processes](known-bugs-of-0.3.0.md)
+- [Did a promise become weaker after 0.3.0?](guarantees-since-0.3.0.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 - [A soak test that fits in CI](soak-test.md)
 - [What other programs found](interoperability.md)

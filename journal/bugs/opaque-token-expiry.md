@@ -9,7 +9,7 @@ as they already did with [the `expires_in` of client credentials](issued-opaque-
 
 `expiresAt` is left out of the hash that names a query's owner, so stored owners still match, and out of the cache scope, so a client may recompute it for each query.
 
-**Tests.** `ExpiredTokenTest`, `QueryCredentialTest`.
+**Tests.** `ExpiredTokenTest`, `QueryCredentialTest`. Across a takeover: `passesTheResumesExpiresAtToTheNodeThatTakesOver` and the script `credentials-opaque-token-expires-at-takeover`.
 
 ## Failed attempt: probing
 
@@ -21,4 +21,15 @@ exist, and the user may read only what everyone may. In both, every request with
 ltq sees the same in both worlds and gives the same label. A needs `partial`, and B is an ordinary dead link, which must be `complete`.
 
 Earlier queries do not help: a document that they read has, in B, been deleted since, which is ordinary too. Introspection needs the issuer and a client's secret, which a `bearer` or `dpop` credential lacks.
-By the same argument, ltq cannot notice that such a pod ignores a token before its stated expiry, as after a revocation. That holds for a JWT too.
+
+## Revocation
+
+ltq does not notice that such a pod ignores a token before its stated expiry. That was always so for a JWT. For other tokens it is a loss: the probe noticed a revocation
+that followed a private read (`guards-opaque-token-revoked-in-query`). The query's own requests cannot notice it. If the next link is dead and the token valid, they get the same responses.
+
+| Option, none built | Why not |
+| --- | --- |
+| Label every 403 and 404 to such a token as failed | Sound, but 4% of the reference world's links are denied or dead, so no homepage would be `complete` |
+| Accept a refusal once a later request has read a private document | A query's last refusals have no later read, and only an anonymous request shows that a document is private |
+| One probe at the query's end | It still needs those anonymous requests, and their failures made right answers partial |
+| Compare `WAC-Allow` before and after | It is optional, and describes another resource each time |

@@ -4,6 +4,7 @@ import static io.ltq.server.ApiClient.selectValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.nimbusds.jose.JOSEException;
@@ -17,6 +18,7 @@ import io.ltq.api.QueryEvent;
 import io.ltq.api.QueryStream;
 import io.ltq.api.client.LtqClient;
 import io.ltq.engine.record.QueryHeader;
+import io.ltq.engine.spi.FetchContext;
 import io.ltq.server.ApiClient.OpenStream;
 import io.ltq.server.TestCluster.TestNode;
 import io.ltq.server.auth.Identity;
@@ -396,6 +398,28 @@ class QueryCredentialTest {
         }
 
         assertThat(cluster.pods.updatedCredentials).containsExactly(extended);
+    }
+
+    /** The log holds no credential, so the node that takes over knows only the expiry that the resume states. */
+    @Test
+    void passesTheResumesExpiresAtToTheNodeThatTakesOver() {
+        PodCredential.Bearer first =
+                new PodCredential.Bearer("opaque", Instant.now().plusSeconds(600));
+        PodCredential expired = first.withExpiresAt(Instant.parse("2020-01-31T12:00:00Z"));
+        OpenStream stream = executor.client().startHeldQuery(first);
+        cluster.members.remove(executor.member());
+
+        peer.client()
+                .send("POST", stream.path() + "/results", formatResume(new PodCredential.Bearer("opaque")))
+                .assertProblem(ErrorCode.INVALID_REQUEST, "podCredential.expiresAt is required");
+        anonymousClient
+                .withTokenSupplier(() -> cluster.issuer.mintToken("alice"))
+                .resumeQuery(stream.getQueryId(), 3, expired)
+                .close();
+
+        await().untilAsserted(() -> assertThat(cluster.pods.contexts)
+                .extracting(FetchContext::credential)
+                .containsExactly(first, expired));
     }
 
     @Test
