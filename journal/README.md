@@ -68,6 +68,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [One record of evidence](http-evidence.md)
 - [When a timeout is the pod's](fetch-timeouts.md)
 - [The pod owner's cost per document](owner-cost.md)
+- [What a query's sessions cost, and what else the profile allows](session-cost.md)
 
 ## Membership and failover
 
