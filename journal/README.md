@@ -99,6 +99,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [Where the time goes with paced loops](where-the-time-goes-paced-loops.md)
 - [Where the time goes with median-driven admission](where-the-time-goes-median-admission.md)
 - [Where the time goes with shared threads and a steadier window](where-the-time-goes-shared-threads.md)
+- [Where the time goes in release 0.4.0](where-the-time-goes-final.md)
 - [Measurements of f72c94a](measurements-f72c94a.md)
 - [The peer transport](peer-transport.md)
 - [A mesh for hundreds of nodes](mesh.md)
@@ -117,6 +118,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [Admission by a window of work](admission-window.md)
 - [Admission by the median node](admission-median.md)
 - [Admission through transient delays](admission-transients.md)
+- [When one node, or a past fault, may refuse all queries](admission-single-node.md)
 - [Cold start](cold-start.md)
 - [The operating point under overload](overload.md)
 - [Expensive queries](expensive-queries.md)
