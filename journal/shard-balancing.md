@@ -119,7 +119,7 @@ Every step now leaves 40% from seven nodes on. Up to five nodes it leaves 60% as
 No larger cluster has run with this rule. It may lower the weights of more nodes than need it, on hosts whose wake-ups are merely slow.
 
 ## Only for a durable delay
-On 60 machines without a fault (332b79ce), shards moved every 10-20 s for ten minutes, and 10-15 nodes had a reduced share. In a quarter of the samples, some node's request backlog was above 100 ms.
+On 60 machines without a fault (332b79ce), shards moved every 10-20 s for ten minutes, and 10-15 nodes had a reduced share. In a sixth of the samples, some node's request backlog was above 100 ms.
 
 Every node's delays from 21 machines on noisy hosts (df5edb0a, 140 homepages a second, five bursts of foreign load of 6 s) showed the mechanism. **It was a cascade.** Almost every node had bursts of 100-500 ms for 3-9 s, and four seconds
 sufficed for a decrease. The shards left when the burst was over. They raised the other nodes' load, whose bursts then lasted longer. After 200 s, 15 of 21 nodes had a reduced share, and five carried about twice an equal one.
@@ -129,7 +129,7 @@ The guess had been that the rule for nodes that forward caused the moves. Most o
 | --- | --- |
 | Leave the request backlog out of the signal | Rejected on paper: it is the only queue that shows a saturated owner |
 | Share handovers between decreases | Rejected on paper: late queries follow the number of moved pods, not of handovers |
-| A higher cost of a handover alone | Not enough: the sum fell by only about 15 ms a second, so bursts 30 s apart added up. It now falls by a tenth per sample |
+| A higher cost of a handover alone | Not enough: the sum fell by only about 15 ms a second, so bursts 30 s apart added up. It now falls by 5% per sample |
 | Six samples of a long delay, for every decrease | 10 decreases in the replay below |
 | Six while all weights are full, and 15 otherwise | Chosen. A single saturated node is still relieved within 12 s |
 | Restore another node's weight for each decrease beyond a limit | Rejected on paper: the moves would continue |
@@ -141,8 +141,27 @@ The round after any change of owners lowers no weight, which replaces each node'
 | Replay of those 197 s | Decreases |
 | --- | --- |
 | The former rule | 29 |
-| This rule | 2 |
+| This rule, with a sum that falls by 10% per sample | 2 |
+| This rule | 3 |
 
 The replay repeats each sample of 3 s three times, and has no feedback: its delays are those that the former rule's moves produced.
 
 The price is a later reaction. A second slow node keeps its shards for 15 s and a handover, and one that only forwards its queries for 30 s. Once the mean weight is at its limit, a further slow node keeps all of them until another recovers.
+
+Six real nodes of one core were offered 30 homepages of 25 follows a second. For 90 s, one node after another was stopped for half of 6 s in every 15. Then one was stopped for half of the time, in intervals of 10-60 ms, for 90 s.
+There was one run each, with the same arrivals, and with the fall of 10%. Neither refused a query, and neither record was verified.
+
+| Rule | Decreases in the bursts | The lasting slowdown lost shards after | p99 ratios: first result, 90% of rows, end |
+| --- | --- | --- | --- |
+| The former | 1 | About 75 s | 1.52, 1.51, 1.65 |
+| This rule | 0 | About 35 s | 1.38, 1.41, 1.47 |
+
+## What twenty-one machines corrected
+With that rule (c0fbe5d2), the cascade was gone: four nodes had a reduced share after 200 s, and the largest share was about 1.2 times an equal one. But the hosts were noisier than in the former run, and it refused 9% against 3%, so the two do not compare. It showed two faults.
+
+| Finding | Change | Evidence |
+| --- | --- | --- |
+| Three nodes were 100-400 ms behind in only half of their samples. One kept its share for 100 s, and two throughout | The sum falls by 5% per sample instead of 10% | The replay lowers all three. A fall of 3% or 2% did little more |
+| After a zone was cut off, one node was 1.5-2.3 s behind for 18 s, and admission throttled all. It had given up every shard that the table named, but hashing ignores weights and kept it a fourteenth of the zone's | An excess of 600 ms in three consecutive samples is a *stall*. It lowers the weight in any state of the cluster, and lets the table assign the hashed shards | In those series, such samples belong to episodes of the two slowest machines, of one node at twice its share, and to four single samples |
+
+**The rule for stalls has run only on the simulated clock and against those series.** It can lower the mean weight below its limit. Nodes at 0.4 with delays of 20-60 ms stay there: one at 0.16 still had 12-19 ms.

@@ -14,7 +14,7 @@ A new node's steps also proved nothing, because its ten samples passed before it
 | The table forgets absent nodes, and a node far below its target takes unassigned shards first | Chosen. Forgetting changes no owner, and the return moves only the shards that the absence moved |
 
 A node that returns gets its part of the hashed shards at once: a third of a share after a zone's loss, and almost nothing after a single restart among 60. Its weight is then 0.25, 0.625 and 1, each after 15 samples without delay.
-Increases wait for the end of a round, so the nodes of a zone share their handovers. Unassigned shards get ranges for the sake of origin affinity only once the members have been the same for 60 s.
+Increases wait for the end of a round, so the nodes of a zone share their handovers. Unassigned shards get ranges for the sake of origin affinity only once the members have been the same for 60 s, or if [one stalls](shard-balancing.md#what-twenty-one-machines-corrected).
 
 ## A rolling restart
 Six real nodes had one core and 1.8 GiB of heap each. They were offered 26 homepages of 25 follows a second from 16 origins, at a utilization of about 0.5. After 150 s, they were drained and restarted in turn within 240 s, each as soon as the one before was ready.
@@ -25,10 +25,11 @@ Each row is one run on a new cluster, with the same arrivals and failing pods. T
 | df5edb0a | 28.3% | 2.07, 2.25, 2.08 |
 | Steps that count only samples from 7 s after any change of the layout; no limit on the mean weight | 7.1% | 1.78, 1.96, 1.89 |
 | **Chosen:** steps that count all samples | 12.4% | 1.80, 1.90, 1.85 |
+| The same with the admission of 33ee074d (7eb489a7) | 6.3% | 1.90, 1.97, 1.86 |
 
 The second row had fewer refusals, but the layout changed so often that restarted nodes stayed at a quarter for two minutes. The oldest node then owned 2.5 times its normal share of the busy shards, against at most 1.7 in the third row.
 
-**The required 0.1% is missed.** A node of one core shares it with its compilers for two minutes, so three of the six were cold at any time. Warm nodes had bursts of 200 ms too, which admission answers with refusals.
+**The required 0.1% is missed.** A node of one core shares it with its compilers for two minutes, so three of the six were cold at any time. Warm nodes had bursts of 200 ms too, at the same times in every run, which admission answers with refusals. No control ran without restarts.
 
 ## Limits
 - A cluster with fewer than eight named origins has no table until a node is slow, so a node joins it with its whole share.

@@ -129,6 +129,25 @@ class ShardBalancingTest {
         assertThat(cluster.getCoordinator().getView().layout().version()).isEqualTo(layoutVersion);
     }
 
+    @Test
+    void memberThatStallsAfterTheLossOfOthersGivesUpTheirShardsToo() {
+        reportLoads(20, index -> computeLoad(index, index == SLOW_INDEX ? 2.5 : 1));
+        reportLoads(60, index -> computeLoad(index, 1));
+        cluster.getNode(3).kill();
+        cluster.getNode(4).kill();
+        cluster.getSimulation()
+                .runUntil(() -> cluster.getMinPermitCount() >= 5
+                        && cluster.listMemberIndexes().size() == 3);
+        assertThat(getSharePercent(SLOW_INDEX)).isGreaterThan(30);
+
+        reportLoads(3, index -> index == SLOW_INDEX ? new MemberLoad(1, 1.5) : new MemberLoad(0.7, 0.05));
+        reportLoads(10, index -> new MemberLoad(0.7, 0.008));
+
+        assertThat(getSharePercent(SLOW_INDEX)).isBetween(21, 25);
+        assertThat(cluster.getCoordinator().getView().layout().shards().toNodeIds())
+                .doesNotContainNull();
+    }
+
     /** The members that receive shards fall behind in turn, as in a cluster near its capacity. */
     @Test
     void noShareGrowsFarBeyondAnEqualOne() {

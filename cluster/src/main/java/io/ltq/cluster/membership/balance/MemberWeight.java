@@ -5,7 +5,7 @@ import com.google.common.primitives.Doubles;
 /**
  * The share of the requests that one member should own, relative to a full share. A handover delays the moved pods' readers
  * and empties their cache, and most queues last only for a collection cycle or a burst of stolen time. The weight therefore
- * falls only after a nearly uninterrupted delay, sooner for a longer one, and never merely because the member is busier than
+ * falls only for a delay in most samples, sooner for a longer one, and never merely because the member is busier than
  * others. It rises in steps while the member keeps up. Samples are a second apart. See journal/shard-balancing.md.
  */
 final class MemberWeight {
@@ -44,8 +44,13 @@ final class MemberWeight {
     /** Otherwise it takes 15, because each decrease prolongs the other members' bursts, which would lower them in turn. */
     private static final int MAX_SAMPLE_COST_MILLIS = HANDOVER_COST_MILLIS / 15;
 
-    /** The part of the sum that a sample without excess leaves, so that separate bursts do not add up. */
-    private static final double RETAINED_COST_SHARE = 0.9;
+    /** The part of the sum that a sample without excess leaves, so that only frequent bursts add up. */
+    private static final double RETAINED_COST_SHARE = 0.95;
+
+    /** An excess delay at which admission throttles the whole cluster, and which ordinary bursts do not reach for long. */
+    private static final int STALL_DELAY_MILLIS = 600;
+
+    private static final int STALL_SAMPLE_COUNT = 3;
 
     /** A member has room for more if its utilization is at most this, or near the median member's. */
     private static final double LOW_UTILIZATION = 0.5;
@@ -69,6 +74,7 @@ final class MemberWeight {
     private double weight;
     private long sampleCount;
     private double delayCostMillis;
+    private int stalledSampleCount;
     private int roomSampleCount;
     private int requiredRoomSampleCount = RAMP_SAMPLE_COUNT;
 
@@ -92,6 +98,12 @@ final class MemberWeight {
         }
     }
 
+    /** Counts a sample, and returns whether it completes a series that justifies a decrease in any state of the cluster. */
+    boolean detectStall(MemberLoad load, MemberLoad median) {
+        stalledSampleCount = computeExcessMillis(load, median) >= STALL_DELAY_MILLIS ? stalledSampleCount + 1 : 0;
+        return stalledSampleCount >= STALL_SAMPLE_COUNT;
+    }
+
     /** Counts a sample toward an increase. */
     void recordRoom(MemberLoad load, MemberLoad median) {
         sampleCount++;
@@ -112,6 +124,7 @@ final class MemberWeight {
                 1 - RECEIVED_SHARE * (memberCount - 1), MIN_DECREASE_FACTOR, MAX_DECREASE_FACTOR);
         weight = Math.max(MIN_WEIGHT, weight * factor);
         delayCostMillis = 0;
+        stalledSampleCount = 0;
         roomSampleCount = 0;
         requiredRoomSampleCount = sampleCount < WARMUP_SAMPLE_COUNT ? RAMP_SAMPLE_COUNT : RECOVERY_SAMPLE_COUNT;
         return weight != previousWeight;

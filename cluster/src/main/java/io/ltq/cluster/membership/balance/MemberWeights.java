@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
 /** The {@link MemberWeight} of each active member. A restarted node is a new member. */
 final class MemberWeights {
     /**
-     * Below this mean, no weight falls, so a full share stays within about 1.2 times an equal one. That suffices for a quarter
+     * Below this mean, only a stalled member's weight falls, so a full share stays within about 1.2 times an equal one. That suffices for a quarter
      * of the members at half speed. If more are behind, the cluster is overloaded, and moving shards would overload the rest.
      */
     private static final double MIN_MEAN_WEIGHT = 0.85;
@@ -37,8 +37,7 @@ final class MemberWeights {
 
     /** The loads count toward decreases only if {@code isSteady}. */
     void recordLoads(Map<Member, MemberLoad> loads, boolean isSteady) {
-        MemberLoad median = new MemberLoad(
-                computeMedian(loads, MemberLoad::utilization), computeMedian(loads, MemberLoad::delaySeconds));
+        MemberLoad median = computeMedianLoad(loads);
         double meanWeight = computeMeanWeight();
         loads.forEach((member, load) -> {
             MemberWeight weight = weightsByMember.get(member);
@@ -49,6 +48,20 @@ final class MemberWeights {
                 }
             }
         });
+    }
+
+    /** Lowers the weights of the members that {@code loads} prove to be stalled, and returns whether there is any. */
+    boolean decreaseStalledWeights(Map<Member, MemberLoad> loads) {
+        MemberLoad median = computeMedianLoad(loads);
+        boolean hasStall = false;
+        for (Map.Entry<Member, MemberLoad> entry : loads.entrySet()) {
+            MemberWeight weight = weightsByMember.get(entry.getKey());
+            if (weight != null && weight.detectStall(entry.getValue(), median)) {
+                weight.decreaseWeight(weightsByMember.size());
+                hasStall = true;
+            }
+        }
+        return hasStall;
     }
 
     /** Returns whether any weight has changed. */
@@ -85,6 +98,11 @@ final class MemberWeights {
                 .mapToDouble(MemberWeight::getWeight)
                 .average()
                 .orElse(MemberWeight.FULL_WEIGHT);
+    }
+
+    private static MemberLoad computeMedianLoad(Map<Member, MemberLoad> loads) {
+        return new MemberLoad(
+                computeMedian(loads, MemberLoad::utilization), computeMedian(loads, MemberLoad::delaySeconds));
     }
 
     private static double computeMedian(Map<Member, MemberLoad> loads, ToDoubleFunction<MemberLoad> field) {

@@ -55,11 +55,12 @@ public final class ShardPlanner {
 
     /**
      * Takes one sample of the members' loads; expected once per second. A change of owners restarts the round, and that
-     * round's delays lower no weight: they show the takeovers, rerouted requests and empty caches, not the members' speeds.
+     * round's delays lower a weight only for a stall: they show the takeovers, rerouted requests and empty caches, not the members' speeds.
      */
     public void recordLoads(ClusterView view, Map<Member, MemberLoad> loads) {
         Layout layout = view.layout();
-        if (layout.version() != sampledLayoutVersion || !layout.futureShards().equals(layout.shards())) {
+        boolean isSettled = layout.futureShards().equals(layout.shards());
+        if (layout.version() != sampledLayoutVersion || !isSettled) {
             sampledLayoutVersion = layout.version();
             layoutSampleCount = 0;
         }
@@ -73,12 +74,18 @@ public final class ShardPlanner {
         }
         boolean isSteady = layoutSampleCount > SAMPLES_PER_ROUND;
         weights.recordLoads(loads, isSteady);
+        boolean hasStall = isSettled && weights.decreaseStalledWeights(loads);
+        if (hasStall) {
+            // Hashing ignores weights, so a stalled member loses its part of a lost zone only if those shards are
+            // assigned.
+            membershipSampleCount = STABLE_MEMBERSHIP_SAMPLE_COUNT;
+        }
         boolean hasDecreased = isSteady && weights.decreaseWeights();
         if (endsRound) {
             // Increases are not urgent, so the nodes of a returning zone share their handovers.
             weights.increaseWeights();
         }
-        if (hasDecreased || endsRound) {
+        if (hasStall || hasDecreased || endsRound) {
             planTable(view);
         }
     }

@@ -40,7 +40,7 @@ class MemberWeightTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.04, 1, 4", "0.04, 1, 15", "0.15, 1, 6", "0.6, 1, 5", "0.6, 0.99, 12"})
+    @CsvSource({"0.04, 1, 4", "0.04, 1, 15", "0.15, 1, 5", "0.6, 1, 4", "0.6, 0.99, 9"})
     void staysFullThroughBurstsEveryThirtySeconds(double delaySeconds, double meanWeight, int burstSampleCount) {
         this.meanWeight = meanWeight;
         for (int cycle = 0; cycle < 20; cycle++) {
@@ -55,6 +55,19 @@ class MemberWeightTest {
         for (int cycle = 0; cycle < 5; cycle++) {
             recordLoads(9, FORWARDING, 60);
             recordLoads(1, MEDIAN, 60);
+        }
+
+        assertThat(weight.getWeight()).isEqualTo(0.4);
+    }
+
+    /** The delay of a node that loses half of its cores alternates between that of the others and a long one. */
+    @Test
+    void fallsWithinAMinuteIfMemberIsFarBehindInHalfOfTheSamples() {
+        meanWeight = 0.9;
+
+        for (int cycle = 0; cycle < 10; cycle++) {
+            recordLoads(3, new MemberLoad(0.9, 0.15), 60);
+            recordLoads(3, MEDIAN, 60);
         }
 
         assertThat(weight.getWeight()).isEqualTo(0.4);
