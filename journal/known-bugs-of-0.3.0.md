@@ -13,7 +13,7 @@ Figures are from one run each. Scripts are in [system-tests/reproductions](../sy
 | [`rdf:nil` is followed](bugs/nil-followed.md) | † | Holds: `complete` |
 | [A paged container](bugs/paged-container.md) | `answers-paged-container` | Holds: 12 of 12 rows |
 | [An unfollowed link has no hint](bugs/unfollowed-link-without-hint.md) | `answers-unfollowed-link-has-no-hint` | Holds |
-| [Activity Streams media types](bugs/activity-streams.md) | † | Holds for the type and the profile. The Solid servers' tests were not repeated |
+| [Activity Streams media types](bugs/activity-streams.md) | † | Holds for the type and the profile. `SolidInteropTest` and `SolidFeedTest` pass |
 | The Activity Streams context, and preloading | †; `ltq cluster start --json-ld-context` | Holds, explicit and implicit. That command [did not start](bugs/context-option-not-passed.md), and now does |
 | [A 401 to any token](bugs/token-rejected-for-public-document.md) | † | Holds: `anonymous_copy` |
 | [A shared context](bugs/context-fetched-per-user.md) | † | Holds: 120 of 120 users, against 63. No request for it had a token. Only `SharedContextsTest` shows the single compilation |
@@ -23,4 +23,14 @@ Figures are from one run each. Scripts are in [system-tests/reproductions](../sy
 | Speculative entries in `end` | A feed whose unneeded posts fail | Holds: `complete`, and `speculativeCount` is 26 for 18 failed and 8 skipped entries |
 | `fails` accepted a crash; `LogCluster` had no moves | Read only | `.ci/reproductions` requires the script's own report, and moves have their default delay |
 | The guarantees omitted exceptions | [The comparison](guarantees-since-0.3.0.md) | Listed |
-| [All consumers of memory at once](memory-pool.md) | `load-all-memory-consumers` | Holds with 512 MiB in three runs, one with JDK 17: the accounts peaked at 329-354 MiB. With 384 MiB, [a node exited](bugs/full-pool-exhausts-small-heap.md) |
+| [All consumers of memory at once](memory-pool.md) | `load-all-memory-consumers` | No node exits with 512 MiB, in four runs, or with 2 GiB, in one. With 384 MiB, [one did in two of four](bugs/full-pool-exhausts-small-heap.md#what-remains) |
+
+## The other known issues of 0.3.0
+
+| Script | Result |
+| --- | --- |
+| `load-last-idle-connections-fill-server`, `fixes-http1-bursts-reconnect` | Fixed |
+| `faults-unnamed-servers-refuse-node`, `faults-unrouted-majority-keeps-pods`, `faults-two-copy-log-stalls-rows`, `clients-executor-without-keys-blocks-resume`, `clients-sign-in-command-loses-query` | Still fail, and are [listed](../docs/known-issues.md) |
+| `storage-two-crashes-one-return`, `storage-coordinator-majority-does-not-vote` | Still wait, by design |
+| `core-costly-burst-after-cheap-query`, with its default trigger | [Passes on twelve cores, and fails on four](bugs/cheap-run-hides-costly-burst.md#too-few-cores) |
+| `load-cold-keyed-queries`, `clients-shared-client-id-ends-grant` | Not run |

@@ -39,3 +39,14 @@ The script does not check that answers are complete, and the short medians of th
 **Open.** A template that has looked cheap is still accepted without this limit while its queries wait, as in the last row, where 85 had not ended after 30 s. By reading, one looks cheap also if its first query ended by
 a timeout, or had a fast first document and a slow second one. Ignoring elapsed time altogether would cover that last case, but was rejected without a run: it would also start cheap,
 long queries at one per core every 2 s, and `CrashTimingTest` needs twelve such queries of 7 s at once on two cores.
+
+## Too few cores
+
+The default trigger, with three nodes, on a machine that other work loaded. Each cell is one run of 800 queries.
+
+| Cores for all processes | 0.3.0: accepted | 0.4.0: accepted | Median |
+| --- | --- | --- | --- |
+| 12 | 144, 105 | 154, 140 | 0.6-0.8 s |
+| 4 | 175 | 528, 441 | Over 30 s for both |
+
+So the fix does not hold where three nodes share four cores, and 0.4.0 accepts more there. The cause was not traced.

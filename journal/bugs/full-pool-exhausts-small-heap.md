@@ -23,6 +23,17 @@ The changes were measured in two groups, not singly. The figure is the most that
 
 **Failed:** taking the headroom from the whole capacity left 341-397 MiB. But the guarantees then filled the pool, so responses could borrow nothing, and 20-34 slow streams a run were cut instead of 0-3.
 
-**What remains:** the margin at 384 MiB is small. A query's unparsed bodies also count only from its next slice, though their own budget bounds them.
-
 **Tests:** the script, `ParserPoolTest`, `MemoryPoolTest` and `HotDocumentCacheTest`.
+
+## What remains
+
+A query's unparsed bodies count only from its next slice, though their own budget bounds them. And 384 MiB is not enough with JDK 25, on four shared cores at 0.4.0:
+
+| Heap, MiB | Runs | Exits | Peak of working memory | Most that a full collection left, where logged |
+| --- | --- | --- | --- | --- |
+| 384 | 4 | 2 | 205-258; 231 and 258 with an exit | 277, 297, and 318 with an exit |
+| 512 | 4, one with JDK 17 | 0 | 238-283 | 357 |
+| 2,048, with four times the clients | 1 | 0 | 779 | 1,080 |
+
+At both exits the caches' limit was 0, so working memory had taken their headroom. No heap dump was taken. Denying it that headroom is the attempt that failed above, so the manual now asks for 512 MiB.
+Even there, up to 4 of about 40 accepted queries over large bodies failed with `memory_limit_exceeded`, and some unread streams were cut.

@@ -8,7 +8,7 @@ const POOL_SHARE = 0.7;
 /** The pool notices usage in steps, and each kind of body may exceed its limit by one body. */
 const TOLERANCE_SHARE = 0.1;
 const DURATION_MS = 40_000;
-const CLIENTS_PER_KIND = h.IS_CONTROL ? 1 : 8;
+const CLIENTS_PER_KIND = h.IS_CONTROL ? 1 : Math.max(8, Math.round(HEAP_MIB / 64));
 const CACHEABLE = { 'cache-control': 'public, max-age=300' };
 
 await h.runScenario(async () => {
