@@ -62,6 +62,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [HTTP/1.1 under congestion](http-congestion.md)
 - [When an idle HTTP/1.1 connection is closed](idle-connections.md)
 - [A provider's server as a unit](failing-providers.md)
+- [The targets for real providers, measured together](provider-targets.md)
 - [A slow server's backlog](slow-servers.md)
 - [Inferring pod patterns](inferred-pod-patterns.md)
 - [Who pays for a lost connection or a full buffer](http-bystanders.md)
