@@ -162,6 +162,17 @@ With that rule (c0fbe5d2), the cascade was gone: four nodes had a reduced share 
 | Finding | Change | Evidence |
 | --- | --- | --- |
 | Three nodes were 100-400 ms behind in only half of their samples. One kept its share for 100 s, and two throughout | The sum falls by 5% per sample instead of 10% | The replay lowers all three. A fall of 3% or 2% did little more |
-| After a zone was cut off, one node was 1.5-2.3 s behind for 18 s, and admission throttled all. It had given up every shard that the table named, but hashing ignores weights and kept it a fourteenth of the zone's | An excess of 600 ms in three consecutive samples is a *stall*. It lowers the weight in any state of the cluster, and lets the table assign the hashed shards | In those series, such samples belong to episodes of the two slowest machines, of one node at twice its share, and to four single samples |
+| After a zone was cut off, one node was 1.5-2.3 s behind for 18 s, and admission throttled all. It had given up every shard that the table named, but hashing ignores weights and kept it a fourteenth of the zone's | An excess of 600 ms in three consecutive samples is a *stall*. It lowers the weight in any state of the cluster, and lets the table assign the hashed shards | In those series, such samples belong to episodes of the two slowest machines, of one node at twice its share, and to two single samples |
 
-**The rule for stalls has run only on the simulated clock and against those series.** It can lower the mean weight below its limit. Nodes at 0.4 with delays of 20-60 ms stay there: one at 0.16 still had 12-19 ms.
+The rule for stalls can lower the mean weight below its limit. Nodes at 0.4 with delays of 20-60 ms stay there: one at 0.16 still had 12-19 ms.
+
+**One pair of runs on real processes showed no gain from those two changes.** Of six nodes at 26 homepages a second, two were killed, and a third was stopped for 60% of the following 50 s.
+
+| Version | `busy` | First move, s after the kill | p99 ratios: first result, 90% of rows, end |
+| --- | --- | --- | --- |
+| 7eb489a7 | 31% | About 36 | 6.13, 5.28, 3.55 |
+| 6cc2b568 | 32% | About 33 | 4.06, 4.12, 3.84 |
+
+The slow node's first backlog peaked at 700 ms and moved nothing, since admission's throttling ended it near the threshold of a stall. Its second reached 1.8 s, and it then gave up shards twice within 15 s.
+Both versions took over 30 s for a node that was 150 ms or more behind in most samples. Each change of the layout suspends the sum for 7 s, and so does the handover that only removes absent nodes from the table, which probably explains most of that time.
+The next step is to suspend it only for changes that move shards, and to derive the threshold of a stall from admission's.
