@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,10 +49,11 @@ class VisitChainTest {
     @Test
     void keepsPromisesInChainsThroughCrash(@TempDir Path directory) throws Exception {
         try (Deployment deployment = Deployment.start(directory, 3, WORLD)) {
-            runVisits(deployment, FIRST_VIEWER);
-            assertThat(records.stream().filter(QueryRecord::usedPrevious))
+            runVisits(deployment, FIRST_VIEWER - VISIT_COUNT, viewer -> createWarmUpClient(deployment, viewer));
+            List<QueryRecord> recordsBeforeCrash = runVisits(deployment, FIRST_VIEWER, deployment::createClient);
+            assertThat(recordsBeforeCrash.stream().filter(QueryRecord::usedPrevious))
                     .hasSize(VISIT_COUNT * (Visit.QUERY_COUNT - 1));
-            assertThat(records.stream()
+            assertThat(recordsBeforeCrash.stream()
                             .flatMap(record -> record.manifest().documents().stream())
                             .filter(entry -> entry.reused() != null))
                     .extracting(entry -> entry.outcome())
@@ -92,17 +94,20 @@ class VisitChainTest {
                             .setPrevious(crashed.manifest().id())
                             .build(),
                     event -> {});
-            runVisits(deployment, FIRST_VIEWER + VISIT_COUNT);
+            runVisits(deployment, FIRST_VIEWER + VISIT_COUNT, deployment::createClient);
 
             PromiseAssertions.assertComplete(PromiseAssertions.assertPromisesKept(deployment, records));
             ChainVerifier chains = new ChainVerifier(deployment.assumptions());
             records.forEach(chains::addQuery);
             assertThat(chains.listViolations()).isEmpty();
-            assertThat(steps).hasSize(2 * VISIT_COUNT * Visit.QUERY_COUNT).allMatch(step -> step.shownMillis() != null);
+            assertThat(steps).hasSize(3 * VISIT_COUNT * Visit.QUERY_COUNT).allMatch(step -> step.shownMillis() != null);
         }
     }
 
-    private void runVisits(Deployment deployment, int firstViewer) throws Exception {
+    /** Runs concurrent visits and returns their records. A query that its client gives up, as after {@code busy}, fails the test. */
+    private List<QueryRecord> runVisits(Deployment deployment, int firstViewer, IntFunction<LtqClient> clientFactory)
+            throws Exception {
+        int firstRecordIndex = records.size();
         Visit.Context context = new Visit.Context(
                 new ArrivalSource(deployment.getWorld(), url -> 0), Duration.ofSeconds(1), records::add, steps::add);
         ExecutorService threads = Executors.newCachedThreadPool();
@@ -116,8 +121,7 @@ class VisitChainTest {
                         System.currentTimeMillis() + 500L * index,
                         createRequest(deployment, viewer));
                 visits.add(threads.submit(() -> {
-                    new Visit(context, createRetryingClient(deployment, viewer), opening, true)
-                            .runVisit(viewer % 2 == 1);
+                    new Visit(context, clientFactory.apply(viewer), opening, true).runVisit(viewer % 2 == 1);
                     return null;
                 }));
             }
@@ -125,16 +129,19 @@ class VisitChainTest {
                 visit.get();
             }
             assertThat(records).extracting(QueryRecord::failure).containsOnlyNulls();
+            return List.copyOf(records.subList(firstRecordIndex, records.size()));
         } finally {
             threads.shutdownNow();
         }
     }
 
-    /** Retries after {@code busy}. Cold nodes on shared cores refuse the first queries of a template, which would end a visit. */
-    private static LtqClient createRetryingClient(Deployment deployment, int viewer) {
-        return LtqClient.newBuilder(deployment.cluster().getNodes().stream()
-                        .map(ClusterProcess::getUrl)
-                        .toList())
+    /**
+     * Returns the only kind of client in this test that retries after {@code busy}, with which a cold node refuses the
+     * first queries of a template. It calls a single node, so that consecutive viewers warm all nodes.
+     */
+    private static LtqClient createWarmUpClient(Deployment deployment, int viewer) {
+        List<ClusterProcess> nodes = deployment.cluster().getNodes();
+        return LtqClient.newBuilder(List.of(nodes.get(viewer % nodes.size()).getUrl()))
                 .setRetryTimeout(RETRY_TIMEOUT)
                 .setBusyTimeout(RETRY_TIMEOUT)
                 .build()
