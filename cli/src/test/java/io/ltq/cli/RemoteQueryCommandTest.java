@@ -92,6 +92,30 @@ class RemoteQueryCommandTest {
     }
 
     @Test
+    void sendsEachRefreshOptionAsItsRequestField() throws IOException {
+        setResponse(400, "application/problem+json", "{\"code\":\"invalid_request\",\"detail\":\"x\"}");
+        Path prefetchFile = Files.writeString(
+                directory.resolve("prefetch"), "\uFEFFhttp://pods.test/b\r\n\r\nhttp://pods.test/c\r\n");
+
+        runQuery(
+                "--prefetch=http://pods.test/a",
+                "--prefetch-file=" + prefetchFile,
+                "--retain-documents",
+                "--previous=q0",
+                "--reuse-seconds=60",
+                "--changed=http://pods.test/d/",
+                "--settle-ms=250",
+                "--priority=batch");
+
+        assertThat(Json.MAPPER.readTree(requestBody).properties())
+                .containsAll(Json.MAPPER.readTree("""
+                        {"prefetch": ["http://pods.test/a", "http://pods.test/b", "http://pods.test/c"],
+                         "retainDocuments": true, "previous": "q0", "reuseSeconds": 60,
+                         "changed": ["http://pods.test/d/"], "settleMs": 250, "priority": "batch"}
+                        """).properties());
+    }
+
+    @Test
     void prefersDataDirectoryToOperatorVariables() throws IOException {
         setResponse(409, "application/problem+json", "{\"detail\":\"x\"}");
         String url = "http://127.0.0.1:" + server.getAddress().getPort();

@@ -10,6 +10,9 @@ import io.ltq.system.fixture.ClusterProcess;
 import io.ltq.system.fixture.Conditions;
 import io.ltq.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +63,31 @@ class MonitoringTest {
                 .containsPattern("(?m)^time=\\S+ level=INFO logger=\\w+ message=\"Query stopped\" query_id=\""
                         + Pattern.quote(queryId.substring(0, 16)) + "\" outcome=\"partial\"")
                 .doesNotContain(queryId);
+    }
+
+    @Test
+    void logHasTheTimesOfTheCriticalPathWithoutItsUrls() throws IOException {
+        assertThat(node.readLog().lines().filter(line -> line.contains("Query stopped")))
+                .singleElement()
+                .asString()
+                .containsPattern(" end_path_ms=\"\\d+/\\d+/\\d+\" last_row_path_ms=")
+                .doesNotContain("/blocked");
+    }
+
+    @Test
+    void logHasTheTraceIdOfAResume() throws IOException, InterruptedException {
+        String traceId = "0af7651916cd43dd8448eb211c80319c";
+        HttpRequest request = HttpRequest.newBuilder(node.getUrl().resolve("/v1/queries/" + queryId + "/results"))
+                .header("traceparent", "00-" + traceId + "-b7ad6b7169203331-01")
+                .build();
+
+        assertThat(HttpClient.newHttpClient()
+                        .send(request, HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(200);
+
+        String expectedFields = "query_id=\"" + queryId.substring(0, 16) + "\" trace_id=\"" + traceId + "\"";
+        Conditions.waitUntil("the trace id is logged", () -> node.readLog().contains(expectedFields));
     }
 
     @ParameterizedTest
