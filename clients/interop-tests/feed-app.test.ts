@@ -210,10 +210,12 @@ test("a user scrolls and posts with few requests, sees a friend's changes, and r
     await page.getByText(ownPost).waitFor();
     assert.deepEqual(await waitForPosts(page), { status: "Up to date.", posts: [ownPost, ...erinsPosts] });
   });
-  assert.deepEqual(
-    postPaths.map((path) => path.replace(/[\w-]+$/, "POST")),
-    ["/dave/public/", "/dave/public/POST"],
-  );
+  assert.deepEqual(postPaths.map((path) => path.replace(/[\w-]+$/, "POST")).sort(), [
+    "/dave/public/",
+    "/dave/public/POST",
+  ]);
+  const changedUrls = calls.flatMap(({ body }) => (JSON.parse(body || "{}") as Partial<QueryRequest>).changed ?? []);
+  assert.deepEqual(changedUrls.map((url) => new URL(url).pathname).sort(), postPaths.sort());
 
   await page.getByLabel("Check for new posts").selectOption("every 2 seconds");
   const file = await solid.addPost("erin/public", "breaking news");

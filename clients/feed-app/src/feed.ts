@@ -83,9 +83,9 @@ export class Feed {
     this.#showFirstPage(await this.#collectPage(stream));
   }
 
-  /** Requests only `container` and its new post. */
-  showOwnPost(container: string): Promise<void> {
-    return this.refreshFirstPage({ changed: [container], reuseSeconds: OWN_POST_REUSE_SECONDS });
+  /** Requests only the `changed` URLs of `publishPost`, in one round. */
+  showOwnPost(changed: string[]): Promise<void> {
+    return this.refreshFirstPage({ changed, reuseSeconds: OWN_POST_REUSE_SECONDS });
   }
 
   /** Keeps the first page fresh until the next operation on it. Without `intervalMs`, it only ends the previous watch. */

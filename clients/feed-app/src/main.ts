@@ -87,9 +87,9 @@ function showFeed(webId: string): void {
     event.preventDefault();
     const container = (getElement("container") as HTMLSelectElement).value;
     const input = getElement("text") as HTMLInputElement;
-    publishPost(session.fetch, container, input.value).then(() => {
+    publishPost(session.fetch, container, input.value).then((changed) => {
       input.value = "";
-      updateFeed(() => (feed?.isLoaded ? feed.showOwnPost(container) : openFeed()));
+      updateFeed(() => (feed?.isLoaded ? feed.showOwnPost(changed) : openFeed()));
     }, showError);
   });
   intervalSelect.addEventListener("change", () => void watchFeed()?.catch(showError));

@@ -10,8 +10,8 @@ export async function listContainers(client: LtqClient, webId: string): Promise<
   return rows.flatMap(({ container }) => container?.value ?? []);
 }
 
-/** Writes to the pod directly, since ltq only reads. */
-export async function publishPost(signedFetch: typeof fetch, container: string, text: string): Promise<void> {
+/** Writes to the pod directly, since ltq only reads. Returns the URLs that changed: the container and the new post. */
+export async function publishPost(signedFetch: typeof fetch, container: string, text: string): Promise<string[]> {
   const response = await signedFetch(container, {
     method: "POST",
     headers: { "Content-Type": "text/turtle" },
@@ -19,4 +19,6 @@ export async function publishPost(signedFetch: typeof fetch, container: string, 
     body: `<> <${ACTIVITY_STREAMS}content> ${JSON.stringify(text)} .`,
   });
   if (!response.ok) throw new Error(`${container} refused the post with HTTP ${response.status}`);
+  const location = response.headers.get("Location");
+  return location ? [container, new URL(location, container).href] : [container];
 }

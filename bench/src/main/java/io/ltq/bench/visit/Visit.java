@@ -104,7 +104,7 @@ public final class Visit {
         AddedPost post = new ControlClient(world.getLayout().controlUrls())
                 .addPost(world.getLayout().getProcessIndex(viewer), viewer);
         QueryRequest request = createReusingRequest(firstPage)
-                .setChanged(List.of(world.getUrl(world.getTimeline(viewer))))
+                .setChanged(List.of(world.getUrl(world.getTimeline(viewer)), world.getPostUrl(post)))
                 .build();
         return loadPage(Kind.OWN_POST, request, firstPage, System.currentTimeMillis(), world.getPostUrl(post));
     }
@@ -138,8 +138,9 @@ public final class Visit {
                         awaitedPostUrl == null
                                 ? SettledFloor.computeMillis(
                                         world, record.submission(), previous == null ? null : previous.submission())
-                                : world.getDelayMillis(world.getTimeline(opening.viewer()))
-                                        + world.getDelayMillis(world.resolveUrl(awaitedPostUrl)),
+                                : Math.max(
+                                        world.getDelayMillis(world.getTimeline(opening.viewer())),
+                                        world.getDelayMillis(world.resolveUrl(awaitedPostUrl))),
                         (int) record.toTimeRange().toMillis(),
                         view.countRowsMissingAtSettled(),
                         Objects.requireNonNullElse(end.reusedCount(), 0),
