@@ -101,3 +101,42 @@ served 51-73 queries a second and refused 18-31%, so the guess of 60 visits a se
 
 A query of a visit cost 65-100 ms of CPU time, for about 265 documents. That is as much as a whole homepage under `demand`, so the feed's cost is not in its documents. Accepted next pages then took 1.2-2.1 s at the median, and every bound on time was missed.
 Beside 250 batch queries a second, nearly all of those were refused, and the visits' figures hardly changed. In one such run the median own post made 224 requests instead of 2-5; the cause was not traced.
+
+## At half the capacity
+
+The same layout (a quiet machine with 32 AMD EPYC cores, JDK 25) was offered 9 visits a second for 55 s after 100 s. Runs without and with a job of 150 batch homepages a second alternated, which is about twice what six cores serve under `demand`.
+
+```sh
+CLUSTER_SIZE=3 NODE_CORES=2 NODE_HEAP=5g POD_COUNT=200000 GENERATOR_CORES=8 SIMULATOR_OPTIONS='--variant dated-containers' \
+  NODE_OPTIONS='--uniform-origin POD_ORIGINS --direct-origin POD_ORIGINS' \
+  BENCH_OPTIONS='--query feed --rule demand --sample 250 --verify --floors 1500 --traces 0' \
+  bash -c '. benchmarks/pinned-cluster.sh; start_cluster run; offer_load a 9:100:55 --batch-rate 150'
+```
+
+A run has 220-270 first pages of each kind, so their p99 is about the third slowest. It has about 480 of each later query. Times are seconds, as median / p99.
+
+| `changed` names | Batch queries accepted per second | Cold | Prefetched | Next page | Own post | Its floor | Cold pages with 18 rows |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Bound | | 1.8 / 3.2 | 1.0 / 2.0 | 0.7 / 1.5 | 0.7 / 2.0 | | 90% |
+| The container; 14d06476 | No job | 1.57 / 2.38 | 0.88 / 1.69 | 0.55 / 1.02 | 0.57 / 1.24 | 0.42 / 0.87 | 97.6% |
+| | No job | 1.63 / 2.95 | 0.86 / 1.60 | 0.54 / 1.16 | 0.55 / 1.34 | 0.43 / 1.21 | 97.3% |
+| | No job | 1.57 / 2.68 | 0.88 / 1.77 | 0.50 / 0.90 | 0.55 / **2.19** | 0.43 / 2.12 | 97.1% |
+| The container; df5edb0a | 41 | 1.56 / 2.96 | 0.86 / 1.92 | 0.60 / 1.44 | 0.60 / **2.12** | 0.42 / 2.00 | 97.7% |
+| | 36 | 1.58 / 2.44 | 0.88 / 1.67 | 0.61 / 1.48 | 0.61 / 1.68 | 0.43 / 0.94 | 98.7% |
+| | 33 | 1.60 / 2.75 | 0.85 / 1.80 | 0.58 / **1.55** | 0.59 / **2.32** | 0.41 / 1.80 | 94.2% |
+| Also the post; 7f1e3287 | No job | 1.58 / **3.51** | 0.86 / 1.72 | 0.50 / 0.93 | 0.37 / 1.81 | 0.30 / 1.61 | 95.6% |
+| | No job | 1.57 / 2.85 | 0.86 / 1.83 | 0.51 / 1.02 | 0.37 / **2.11** | 0.30 / 2.07 | 95.1% |
+| | No job | 1.57 / 2.42 | 0.84 / 1.99 | 0.53 / 0.96 | 0.36 / 0.60 | 0.29 / 0.40 | 94.8% |
+| Also the post; 380bda27 | 45 | 1.59 / 2.73 | 0.89 / 1.75 | 0.54 / 1.10 | 0.38 / 1.28 | 0.30 / 1.01 | 98.4% |
+| | 32 | 1.60 / 2.71 | 0.89 / **2.06** | 0.60 / 1.49 | 0.40 / 1.95 | 0.29 / 1.70 | 98.2% |
+| | 45 | 1.57 / 2.72 | 0.86 / 1.81 | 0.55 / 1.21 | 0.38 / 1.41 | 0.29 / 1.33 | 97.6% |
+
+No run refused an interactive query or missed a median, a bound on requests or a bound of the score. A prefetched page made 0.87-1.09 times a cold page's requests per URL, a next page 1-3 beyond its rows, and an own post 2-4.
+The nodes used 2.6-3.0 of their six cores without the job, and 4.6-4.8 with it. The last six records verified; the verdicts of the first six were not kept.
+
+**Six of the twelve runs miss a p99,** by 3-16%.
+
+- **The own post** follows its floor, so the pods decide it. With the container alone, the floor is the sum of two responses. An app knows its post's URL from `Location`, so the feed app and the load now name both, and both are requested at once.
+  This changes the load and not the engine. It took the median from 0.55-0.61 s to 0.36-0.40 s. The guess that it would also halve the p99 was wrong: 1% of the world's documents take up to 2.5 s, so 2% of the posts still wait for one, and the floor's p99 ranges from 0.4 to 2.07 s with the sample.
+- **The other three misses** are far above their floors of 0.6, 1.2 and 2.1 s, and were not traced.
+  Beside the job, a next page's p99 is 1.1-1.55 s instead of 0.9-1.2 s, which leaves no margin.

@@ -20,6 +20,7 @@ An independent review, run by a model, compared each with the code at 9a765811. 
 | `DirectOriginTest.countsFromResponseToLaterRequestOnlyAtDirectHttp2Origin` | The exact count instead of `>= 11`: 20 at a direct origin, which 4af6c9f5 made free its ten permits together, and otherwise 11. The server's handler slows the clock, so no poll races with it |
 | `SettledEventTest.waitsForChangedDocument` | 1,510 to 1,600 ms again. The 2,510 came from the simulated web, which did not join the second request as an owner does. It sets `settleMs` to 50, since the other requests now start 1 s later |
 | `RefreshTest.readsChangedDocumentInAnySpellingWithoutPrevious` | The exact list instead of `endsWith`. It has one more entry than before 8aa2276e: a changed URL is requested at once, in its own spelling |
+| `VisitChainTest` | Its visits before and after the crash do not retry after `busy`, which f688cc9e had allowed for 90 s because cold nodes on two shared cores rightly refused 1 to 3 of 6. A further round of visits warms each node first; it alone retries, and its answers are verified too. Seven of seven runs on two shared cores passed |
 
 ## The strict form was wrong
 
@@ -63,7 +64,6 @@ A model that did not write these changes reviewed them by reading.
 | --- | --- | --- |
 | `PromiseChecker` | A `deadline` below a document whose server was down for 7 s of the query; see [the bug](../bugs/slow-server-extends-deadline.md) | Nothing: such an outage no longer extends the deadline |
 | `SuspendedServerTest.retriesTheOnlyPodOfAnOriginAfterItsStall` | Recovery after ten unanswered requests at an origin that is not direct | Test its bound of two minutes on a simulated clock |
-| `VisitChainTest` (not yet reviewed) | That cold nodes accept each query of a visit at its first attempt. On two shared cores they refused 1 to 3 of the 6 visits as `busy`, for a new template or for computation | Nothing: that answer is correct. The visits' clients retry, and no query may fail |
 
 ## Unexplained failures and gaps
 
@@ -75,10 +75,6 @@ A model that did not write these changes reviewed them by reading.
 | `VolatileDisk` reverts no directory operation | Unchanged, so a missing sync of a directory fails no test |
 | `AcceptQueueMonitor`'s constants, and the four classes for congestion | The load experiment was not repeated. A test of a server at its connection limit [found a bug](../bugs/idle-connections-starve-server.md) |
 | `SoakTest` detects only leaks from 30 KB per query | Unchanged |
-
-## `VisitChainTest`
-Since f688cc9e, its visits repeat a query after `busy` for up to 90 s, also after the crash. Cold nodes on shared cores had rightly refused three first queries. An independent review, by a model, judged it weaker:
-the answers are checked as before, but nothing checks that a visit is accepted at the first attempt. Still owed: warm the nodes first, and allow `busy` only before the crash.
 
 ## `HotPodTest` runs alone
 At 11fc7a7b, one query of its last round listed the celebrity's profile as `timeout`. Two other system tests ran beside it, the load average was near 60, and a minute later the host took 37% of the machine's time.
