@@ -169,6 +169,7 @@ are less strict than they once were, and [leads/promises.md](leads/promises.md) 
 - [A soak test that fits in CI](soak-test.md)
 - [What other programs found](interoperability.md)
 - [The tests that changed after 0.1.0](test-review.md)
+- [Checking the upgrade to 0.4.0](upgrade-check.md)
 
 ## Benchmarks
 

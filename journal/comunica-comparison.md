@@ -49,7 +49,7 @@ comparison keeps `solid`.
 
 ## Every template at c1a6b36
 
-[The comparison](../docs/comparison.md) has the method and a summary. Times are seconds, as medians of three runs.
+The method was that of [the comparison](../docs/comparison.md), but the simulator had its own cores. Times are seconds, as medians of three runs.
 
 | Query | Requests: ltq, Comunica | 10 a second: command | Embedded | Comunica | 1,000 a second: command | Comunica |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -71,3 +71,54 @@ comparison keeps `solid`.
 
 The command lost 2 of 45 single runs at the default rate. In six further runs at that rate, of b43f831, it had the lower median on
 all 14 queries that Comunica ends, and lost 5 of 84 single runs.
+
+## Every template at 0.4.0
+
+The code was df5edb0a. The engine and the simulator shared two cores, and the machine's load average was about 25-75 on 32. Comunica is still 0.6.1: 0.8.0 was not
+available for installation. Short 3, 6 and 7 ran at the same time on those cores. Times are seconds, as medians of three runs at 10 requests a second.
+
+| Query | Command | Embedded | Comunica |
+| --- | --- | --- | --- |
+| discover 1 | 4.96 | 6.47 | 5.05 |
+| discover 2 | 5.00 | 6.69 | 5.20 |
+| discover 3 | 8.61 | 10.15 | 8.91 |
+| discover 4 | 4.93 | 6.47 | 5.40 |
+| discover 5 | 4.81 | 5.95 | 4.96 |
+| discover 6 | 4.88 | 6.42 | 5.19 |
+| discover 7 | 4.96 | 6.73 | 5.26 |
+| discover 8 | 1.54 | 2.91 | 1.73 |
+| short 1 | 4.92 | 6.57 | 5.22 |
+| short 2, one run | 3.76 | 5.26 | no row in 60 |
+| short 3 | 75.3 | not run | 81.5 |
+| short 4 | 1.35 | 3.01 | 1.64 |
+| short 5 | 4.64 | 6.15 | 5.67 |
+| short 6 | 38.9 | not run | 40.0 |
+| short 7 | 75.6 | not run | 83.6 |
+
+The first homepage ended after 7.5, 6.3 and 8.8 s against 78, 53 and 73 s, and the third after 3.6, 3.5 and 3.6 s against 20, 26 and 29 s. Comunica computes throughout, so the busy
+machine slows it more than ltq: on four cores at c1a6b36 the medians were 6.8 against 46.5 s and 3.5 against 19.8 s.
+
+### The complex templates
+
+They are those of SolidBench 1.7.1, unchanged at its commit fce8ff2. Each ran once, at 1,000 requests a second, and never at the default rate.
+
+| Query | Requests: ltq, Comunica | End: command | Comunica | CPU: command | Comunica | Rows: ltq, Comunica |
+| --- | --- | --- | --- | --- | --- | --- |
+| complex 1 | 4,517, 5,377 | 5.5 | 50.2 | 3.6 | 58.7 | 7, 6 |
+| complex 2 | 3,642, 4,506 | 5.3 | 20.0 | 4.1 | 24.8 | 20, 20 |
+| complex 3 | 3,946, 4,814 | 5.1 | 25.7 | 3.8 | 30.1 | 0, 0 |
+| complex 4 | 5,414, 6,274 | 7.0 | none in 60 | 5.3 | 72.1 | 10, 0 |
+| complex 5 | 3,642, 4,502 | 5.5 | 20.7 | 4.7 | 26.1 | 20, 20 |
+| complex 6 | 5,414, 6,274 | 6.7 | 23.0 | 4.0 | 29.0 | 0, 0 |
+| complex 7 | 3,642, 4,506 | 5.3 | none in 60 | 4.2 | 69.9 | 18, 0 |
+| complex 8 | 3,116, 3,704 | 6.5 | 15.0 | 3.5 | 16.6 | 20, 20 |
+| complex 9 | 3,642, 4,506 | 5.0 | 22.5 | 3.2 | 28.0 | 20, 20 |
+| complex 10 | 5,712, 6,572 | 6.7 | none in 60 | 3.8 | 69.5 | 5, 0 |
+| complex 11 | 4,517, 5,377 | 5.1 | 23.3 | 3.7 | 29.3 | 10, 10 |
+| complex 12 | 5,414, 6,330 | 6.6 | none in 60 | 4.3 | 73.4 | 0, 0 |
+
+The hashes differ for complex 1 and 5, also in a second run (5.3 against 55.3 s, and 5.9 against 25.3 s). Comunica lacks the one person without an employer, whose `OPTIONAL` is unmatched,
+and puts other forums without posts into the first 20. Whether that comes from Comunica or from its tuning was not established. `SolidBenchTest`, given these templates once, verified all 12 of ltq's answers
+against Jena ARQ. Three are empty with these parameters, so they compare only the traversal.
+
+`ltq bench solidbench` had not substituted complex 1's first name, because the template writes `$firstName`. That query matched every name until this comparison. `QueryWriterTest` covers it.

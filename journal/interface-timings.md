@@ -205,3 +205,22 @@ Seconds, as medians of three runs on three nodes, with the method of [the compar
 | `/sparql`, JSON | 3.1 | not run | 12.2 | 1.0 |
 | Java client | 3.1 | 2.4 | 12.2 | 0.7 |
 | TypeScript client | 3.3 | 2.6 | 11.9 | 1.3 |
+
+## 0.4.0 against 0.3.0
+
+b095ab57 and df5edb0a alternated on JDK 25, at a load average of 38-73 on 32 cores. Each cell has the seconds of 0.3.0 and then those of 0.4.0. The hub ran once on 8 shared cores. The others are
+medians of three runs, with all processes on 2 cores.
+
+| Interface | Homepage, 228 documents | Feed, 19 documents | Hub, 79,598 documents | 200,000 rows of one document |
+| --- | --- | --- | --- | --- |
+| Embedded | 3.86, 3.75 | 2.69, 2.59 | 11.4, 8.5 | 1.76, 1.47 |
+| Command | 4.32, 4.22 | 3.89, 3.90 | 8.9, 9.0 | 3.74, 3.14 |
+| Command with `--server` | 3.84, 3.76 | 3.51, 3.29 | 10.3, 9.5 | 3.52, 2.60 |
+| `/v1` | 3.13, 3.16 | 2.45, 2.42 | 10.6, 9.4 | 1.36, **2.14** |
+| `/sparql`, JSON | 3.15, 3.18 | not run | 10.7, 9.8 | 1.62, 1.63 |
+| Java client | 3.12, 3.12 | 2.45, 2.41 | 10.2, 8.8 | 1.78, 1.44 |
+| TypeScript client | 3.43, 3.37 | 2.68, 2.66 | 10.8, 9.4 | 3.57, 2.68 |
+
+For 200,000 rows, one version's runs differed by up to a factor of two. `/v1`, Turtle (1.98, 2.56) and CSV (1.29, 1.37) were slower in all three pairs, and TSV (1.06, 1.59) and XML (2.71, 2.93) in the median.
+The first three were therefore repeated with both clusters running, in ten alternations against 45edbbf7. Without the first, the medians were 2.18 and 2.17 s, 1.66 and 1.69 s, and 2.27 and 2.27 s. So no regression is shown.
+TSV and XML were not repeated. Nor was the hub's manifest through the Java client, which took 1.2-1.5 s against 0.8-0.9 s, although it had fewer entries and `/v1` served it sooner.
