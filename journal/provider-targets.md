@@ -30,6 +30,6 @@ The columns for direct origins and 0.3.0 are separate series of two rounds after
 | Median end over HTTP/1.1, s | 10.0, 10.0, 10.0 | 9.7, 10.0 | 10.4, 9.5 |
 | Median end over plain HTTP/2, s | 6.8, 6.6, 6.4 | 6.1, 6.3 | 7.6, 7.7 |
 
-- **Subdomains that are not direct lose coverage, which 0.3.0 did not.** `pod_unavailable` was three times as frequent as with `--direct`. That fits [the cost of holding unanswered requests](bugs/stalled-backend-behind-proxy.md#why-it-costs-availability):
-  each pod is a quiet origin, the simulator drops a stalled pod's requests, and no other pod's response shows the recovery. Single entries were not traced.
+- **Subdomains that are not direct lose coverage, which 0.3.0 did not.** `pod_unavailable` was three times as frequent as with `--direct`. [A trace of further runs](bugs/recovered-pod-stays-skipped.md) found the cause in the permits of unanswered requests:
+  each pod is a quiet origin, the simulator drops a stalled pod's requests, and no other pod's response shows the recovery.
 - **Over HTTP/1.1 the median query ends at its deadline** in this layout, with at least 99.97% coverage. So does 0.3.0. The cause was not traced, and may be the simulators' two cores.

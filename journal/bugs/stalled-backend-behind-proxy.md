@@ -41,3 +41,4 @@ So the limit still assumes that one origin's backends stall together. A new owne
 
 Three nodes, the simulator and the generator shared three cores with a compiler, at one homepage a second over 50,000 pods, 5% of them timing out. Two
 runs read 99.986% (86 homepages) and 100% (37) of the readable documents, and no pod got over 10 requests in a second. There was no run without the fix.
+With a subdomain per pod, [the hold costs coverage](recovered-pod-stays-skipped.md).
