@@ -5,6 +5,7 @@ import { isDeepStrictEqual } from 'node:util';
 import N3 from 'n3';
 import oxigraph from 'oxigraph';
 import { getPeakRate } from '../harness.mjs';
+import { isAccessRevoked } from './pods.mjs';
 
 const SEE_ALSO = 'http://www.w3.org/2000/01/rdf-schema#seeAlso';
 const XSD_STRING = 'http://www.w3.org/2001/XMLSchema#string';
@@ -284,7 +285,23 @@ export function checkRecord(record) {
   return violations;
 }
 
-export function summarizeRecord({ sessions, faults, responses }) {
+/** Counts the entries that were `read` in a previous query and are `denied` in its successor, or were reused there although the pod would have denied them. */
+function countRevocations({ options, sessions, responses }) {
+  const listEntries = session => session?.calls.find(call => call.json?.documents)?.json.documents ?? [];
+  const deniedUrls = new Set(responses.filter(response => [401, 403].includes(response.status)).map(response => response.url));
+  const counts = { denied: 0, reused: 0 };
+  for (const session of sessions.filter(candidate => candidate.mayReuse)) {
+    const readUrls = new Set(listEntries(sessions.find(other => other.id === session.body.previous)).filter(entry => entry.outcome === 'read').map(entry => entry.url));
+    for (const entry of listEntries(session).filter(candidate => readUrls.has(candidate.url) && deniedUrls.has(candidate.url))) {
+      const [pod, name] = entry.url.split('/').slice(3);
+      if (entry.outcome === 'denied') counts.denied++;
+      else if (entry.reused && isAccessRevoked(options.seed, Number(pod.slice(1)), name, session.user, session.calls[0].startMs)) counts.reused++;
+    }
+  }
+  return counts;
+}
+
+export function summarizeRecord({ options, sessions, faults, responses }) {
   const countBy = (items, getKey) => Object.fromEntries([...groupItems(items, getKey)].map(([key, group]) => [key, group.length]).sort());
   const isCut = call => call.events && call.error !== 'closed' && !call.events.some(event => event.type === 'end' || event.type === 'error');
   const cutSessions = sessions.filter(session => session.calls.some(isCut));
@@ -293,6 +310,7 @@ export function summarizeRecord({ sessions, faults, responses }) {
     cutAfterRowsCount: cutSessions.filter(session => session.calls.some(call => isCut(call) && call.events.some(event => event.type === 'row'))).length,
     previousUsed: countBy(sessions.filter(session => session.id && session.body.previous), session => `${session.mayReuse ? 'allowed' : 'forbidden'} ${listEvents(session, 'accepted')[0].previousUsed}`),
     reusedCount: sessions.reduce((count, session) => count + (listEvents(session, 'end')[0]?.counts.reused ?? 0), 0),
+    revocations: countRevocations({ options, sessions, responses }),
     outcomes: countBy(sessions, session => listEvents(session, 'end')[0]?.status ?? listEvents(session, 'error')[0]?.code ?? (session.id ? 'unfinished' : 'refused')),
     calls: countBy(sessions.flatMap(session => session.calls), call => `${call.kind} ${call.status}`),
   });

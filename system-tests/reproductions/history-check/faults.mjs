@@ -72,6 +72,8 @@ export async function createFaults(cluster, random, recordFault) {
     async killCoordinator() { await stopMember(random.pickItem(coordinators)); await sleepBetween(0, 5000); await healCluster(); await h.sleep(4000); },
     async emptyCoordinatorDisk() { const coordinator = random.pickItem(coordinators); await stopMember(coordinator); rmSync(coordinator.dataDir, { recursive: true }); await healCluster(); await h.sleep(10_000); },
     pauseCoordinator: () => h.pauseMember(random.pickItem(coordinators), random.nextInt(2000, 10_000)),
+    async pauseCoordinatorMajority() { const durationMs = random.nextInt(2000, 12_000); await Promise.all(pickMembers(coordinators, 2).map(member => h.pauseMember(member, durationMs))); },
+    async pauseNodesBriefly() { for (let index = 0; index < 12; index++, await sleepBetween(0, 1500)) await h.pauseMember(random.pickItem(nodes), random.nextInt(300, 900)); },
     async cutCoordinator() { const coordinator = random.pickItem(coordinators); cutLinks(coordinator, listOthers(random.pickItem([members, coordinators]), coordinator)); await sleepBetween(3000, 12_000); },
     async killCoordinatorMajority() { await Promise.all(pickMembers(coordinators, 2).map(member => stopMember(member))); await sleepBetween(1000, 15_000); },
     async killNodeAndCoordinator(node) { await Promise.all([node, random.pickItem(coordinators)].map(member => stopMember(member))); await sleepBetween(2000, 8000); },

@@ -41,6 +41,25 @@ const REUSE_INJECTIONS = [
   ['R5', 'a stream lacks settled', session => session.calls.forEach(call => { call.events &&= call.events.filter(event => event.type !== 'settled'); })],
 ];
 
+/** These apply to a successor that was denied a document that its previous query had read. */
+const REVOCATION_INJECTIONS = [
+  ['P56', 'a revoked document is read without a request', (session, record) => restoreRevokedEntry(session, record, {})],
+  ['R3', 'a revoked document is reused after reuseSeconds', (session, record) => { session.body.reuseSeconds = 0; restoreRevokedEntry(session, record, { reused: true }); }],
+];
+
+/** Returns the previous query's `read` entry of a document that `session` was denied, if that entry can be neither fresh nor changed. */
+function findRevokedEntry(session, record) {
+  const previous = record.sessions.find(other => other.id && other.id === session.body.previous);
+  const isRevoked = entry => listManifests(session)[0]?.documents.some(other => other.url === entry.url && other.outcome === 'denied');
+  const isExpired = entry => record.responses.every(response => response.url !== entry.url || response.status !== 200 || (response.cacheControl === 'private' && response.timeMs + 1000 < session.calls[0].startMs));
+  return previous && session.mayReuse && !session.body.changed && listManifests(previous)[0]?.documents.find(entry => entry.outcome === 'read' && isRevoked(entry) && isExpired(entry));
+}
+
+function restoreRevokedEntry(session, record, changes) {
+  const entry = { ...findRevokedEntry(session, record), reused: undefined, ...changes };
+  editEntries(session, entries => entries.splice(entries.findIndex(other => other.url === entry.url), 1, entry));
+}
+
 const isDenied = session => listEvents(session, 'error')[0]?.detail.includes('denied');
 /** These apply to a query that failed because its extended profile was denied. */
 const DENIAL_INJECTIONS = [
@@ -55,6 +74,7 @@ const isRanked = session => session.oracle.templateName === 'ranked' && session.
 const hasReused = session => String(session.index).endsWith('b') && listManifests(session)[0]?.documents.some(entry => entry.reused && entry.outcome === 'read');
 
 for (const [isTarget, injections] of [[isRanked, INJECTIONS], [hasReused, REUSE_INJECTIONS], [isDenied, DENIAL_INJECTIONS],
+  [session => findRevokedEntry(session, original), REVOCATION_INJECTIONS],
   [hasDeniedProfile, [['P20', 'a required query ends without its extended profile', session => { session.body.required = 'ex:blockList'; }]]]]) {
   const target = original.sessions.find(isTarget);
   const baseRecord = { ...original, faults: [], sessions: [target, ...original.sessions.filter(session => session.id && session.id === target.body.previous)] };

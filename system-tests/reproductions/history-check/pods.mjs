@@ -10,6 +10,13 @@ export const POD_COUNT = 600;
 export const formatPodUrl = (origins, podIndex) => `${origins[podIndex % origins.length].replace('*', `p${podIndex}`)}/p${podIndex}/`;
 const PREFIXES = '@prefix ex: <urn:ex:> . @prefix rdfs: <http://www.w3.org/2000/01/rdf-schema#> .\n';
 
+/** Returns whether a private document denies `user` at `nowMs`. Two in three such documents revoke and grant access every few seconds. */
+export function isAccessRevoked(seed, podIndex, name, user, nowMs) {
+  const fixed = createRandom(seed, podIndex, name, 'access');
+  const accessVersion = Math.floor((nowMs + fixed.nextInt(0, 9999)) / fixed.pickItem([5000, 15_000, 1e13]));
+  return createRandom(seed, podIndex, name, user, accessVersion).nextBoolean(0.4);
+}
+
 function buildResponse({ seed, origins, issuer }, podIndex, name, user, nowMs) {
   if (name === 'card') return { status: 200, cacheControl: 'max-age=300', body: `<#me> <http://www.w3.org/ns/solid/terms#oidcIssuer> <${issuer}> .` };
   const fixed = createRandom(seed, podIndex, name);
@@ -17,7 +24,7 @@ function buildResponse({ seed, origins, issuer }, podIndex, name, user, nowMs) {
   const random = createRandom(seed, podIndex, name, version);
   const access = name === 'profile' || name === 'blocks' || name.includes('+') ? 'public' : fixed.pickItem(['public', 'public', 'public', 'private', 'personal']);
   const cacheControl = access === 'public' ? fixed.pickItem([undefined, 'max-age=2', 'max-age=30']) : fixed.pickItem(['private', 'private, max-age=30']);
-  if (access === 'private' && (user === null || createRandom(seed, podIndex, name, user).nextBoolean(0.4))) return { status: user ? 403 : 401 };
+  if (access === 'private' && (user === null || isAccessRevoked(seed, podIndex, name, user, nowMs))) return { status: user ? 403 : 401 };
   // The cube makes the pods with low indexes popular.
   const pickPod = () => formatPodUrl(origins, random.nextBoolean(0.1) ? Math.floor(POD_COUNT * random.nextFloat() ** 3) : random.nextInt(0, POD_COUNT - 1));
   const repeatText = (min, max, createText) => Array.from({ length: random.nextInt(min, max) }, createText).join('\n');
