@@ -332,3 +332,66 @@ The guarantees gained no exception. But under a server's sustained overload, acc
 The other changed tests only gained cases or follow new signatures.
 
 Not covered: zones, old and empty disks, overload, moves of pods by load, more than four nodes, and separate machines.
+
+## At 62e4ec7d, with zones
+
+A model that wrote none of the product checked the five [guarantees](../docs/guarantees.md), keys and proofs, reuse, and the service of two zones without the third.
+Every cluster had three zones and three coordinators, and shared four cores with its clients and pods. So no time was judged.
+
+**The history check had never revoked access:** a private document denied the same users throughout. Two in three now change their readers every 5 or 15 s.
+Successors were denied 64 documents that their previous query had read, and reused 81 revoked ones, all within `reuseSeconds`. The checker reported all 29 injected violations, two of which serve a revoked document.
+
+| Commit | Nodes, pods | Faults | Accepted | Reused entries | Reports |
+| --- | --- | --- | --- | --- | --- |
+| df5edb0a | 6, HTTP/1.1 | 14: 5 of a zone, 5 of coordinators, 4 of nodes | 2,206 | 3,085 | **1** |
+| 380bda27 | 3, direct subdomains | 7: a paused zone, a throttled node, a paused server, two bursts and two slow servers, one of each with a kill | 2,698 | 4,892 | **110** |
+| 62e4ec7d | 3, HTTP/1.1 | 17: 5 of a zone, 6 of coordinators, 3 of nodes, a kill of all processes, two bursts | 1,660 | 2,525 | 0 |
+| 62e4ec7d | 6, direct subdomains | 7: 3 of a zone, 3 of nodes, a slow server | 347 | 863 | 0 |
+
+A burst was 300 queries in 6 s, and a slow server blocked for 5 ms per request. Those faults and the throttling are not in the repository. The last three runs repeated the final reads for only every fourth or sixth query.
+No run had a wrong row, offset or label, a leak, a repeated key or proof, or a pod over its limit.
+
+- **The one report:** 3 of 157 calls got 503 about 20 s into a zone's pause. A second cluster then had priority on the same cores, and ordinary reads took 2-3 s. Five later pauses of a zone had no such call.
+- **The 110** are queries that overlap the slow servers, with entries labelled `deadline` or, for a connection that the server did not accept in 3 s, `timeout`. Two queries did not get even their seed in 20 s.
+  This is the [known problem](../docs/performance.md#known-problems) of an overloaded provider. The last run offered 40% of that load and had none.
+
+**The history check never moves a shard,** because the balancer needs 5,000 requests a second. So `ltq bench --rate 2 --verify` ran for 190 s on three nodes with 16 origins. One node was stopped for 65% or 80% of 50 s, and lost a tenth or a sixth of its shards.
+Then another zone was killed and restarted, and the third node paused for 3 s while the shards returned in steps.
+
+| Commit | Accepted | `busy` | Answers verified in full | Pod requests | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 380bda27 | 381 | 7% | 24 | 3.1 million | 0 |
+| 62e4ec7d | 300 | 18% | 18 | 2.4 million | 0 |
+
+### The reproductions of earlier releases
+
+Of 126 scripts, CI runs six. The other 120 ran once, 80 at df5edb0a and 40 at 380bda27, three of them in the repository's newer version. 116 passed.
+
+| Script | Result |
+| --- | --- |
+| `storage-two-crashes-one-return`, `storage-coordinator-majority-does-not-vote` | Show the two waits by design |
+| `operator-upgrade-pod-credential` | Gets `invalid_request` for a token that is no JWT. With `expiresAt`, as the changelog requires, it passes at 62e4ec7d |
+| `load-cold-keyed-queries` | No verdict in two runs, because its own client stalled. It is a known issue |
+
+The replaced expectation for `required` is stricter than the old one. It accepts the error only if the pods' record shows the link and that user's denial, and reports a query that ends despite the denial. Three injected violations test both directions.
+
+### The 16 entries without a cause
+
+Whether ltq or the simulators' pauses produced [those entries](where-the-time-goes.md#beyond-the-main-job) is still unknown, since only their number was kept. The verifier takes a pod's health from the world's schedule, so it would
+blame ltq for a timeout that a paused simulator caused. But four pauses of 1.9 s of the simulator gave no such entry in 16 answers, and neither did four of a node.
+[A later bug](bugs/recovered-pod-skipped.md) did give such entries after a node's removal, but it depends on permits that hung requests keep, and was not tried on the earlier code.
+
+### Tests changed since df5edb0a
+
+| Test | Strictness |
+| --- | --- |
+| `ServerBacklogTest` | Stricter on coverage: nothing may be skipped. The bound of 3.2 s on a wait went with the skipping |
+| `MemberWeightTest` | Follows the new rule: a forwarding member loses weight within 30 samples instead of 10. The earlier case of bursts remains. Three new ones were shortened by 1-3 samples when the rule changed again |
+| `RandomFaultTest` | Three rounds of samples instead of one precede each fault. It requires as many distinct tables as before |
+| `ShardAssignmentTest` | An absent node's ranges now leave the table; all others must stay as they were |
+| `VisitChainTest` | Stricter. It has all assertions from before f688cc9e, and only a new round on cold nodes may get `busy` |
+| `feed-app.test.ts` | No longer orders two requests that are now concurrent, and also checks `changed` |
+
+The other changed tests only gained cases or follow new signatures. A stalled member loses weight whatever the mean weight is, and no test bounds the others' shares after several stalls.
+
+Not covered: old and empty disks of nodes, one-way partitions, power loss, retention, sustained overload, more than six nodes, and separate machines.
