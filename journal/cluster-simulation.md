@@ -119,7 +119,7 @@ The second was found by printing every socket write and the stack of every `exec
 `-XX:hashCode`. That points to `Map.of` or `Set.of`. The secret of `KeyedHash` and the prefix of `Placeholders` were wrong guesses.
 Afterwards, seeds 0 to 40 each had one trace in two or three JVMs, one of them with random identity hashes.
 
-Seeds 0 to 999 passed at a8209f03, and 0 to 199 again with [the fix for seed 100](bugs/returned-request-lost-its-wait.md). Two failures of earlier, unrepeatable traces were not traced:
+Seeds 0 to 999 pass on the code of 0.4.0. Seeds 0 to 999 passed at a8209f03, and 0 to 199 again with [the fix for seed 100](bugs/returned-request-lost-its-wait.md). Two failures of earlier, unrepeatable traces were not traced:
 seed 71 (`timeout` just after a server's isolation, which matches [a fixed bug](bugs/timeout-after-path-recovery.md)) and seed 25 (`deadline` below a document whose server was isolated for 8.5 s,
 with a node killed 1.2 s after the deadline).
 
